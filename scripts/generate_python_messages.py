@@ -46,8 +46,8 @@ def compile_client_schema() -> FileDescriptorProto:
 
 
 def format_field(field: FieldDescriptorProto) -> str:
-    if field.label == field.LABEL_REPEATED and field.name != "unusable_relays":
-        raise ValueError(f"the field {field.name} is repeated, which the Python client can only send")
+    if field.label == field.LABEL_REPEATED and field.type != field.TYPE_STRING:
+        raise ValueError(f"the field {field.name} is repeated, which schema.py supports only for strings")
     annotation, default = SCALAR_TYPES.get(field.type, ("int", "0"))
     if field.type == field.TYPE_MESSAGE:
         annotation, default = f"{get_type_name(field)} | None", "None"

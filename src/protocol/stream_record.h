@@ -13,6 +13,8 @@ namespace privacy_relay {
 
 // A stream ID or generation is the leader's term followed by a counter, so both increase across leaders.
 inline constexpr unsigned kTermShift = 40;
+// The counter of a stream ID starts at the cell's ID times 2^33, which makes the ID unique across cells.
+inline constexpr unsigned kCellShift = 33;
 
 [[nodiscard]] constexpr std::uint64_t get_admission_term(StreamId stream) {
   return to_integer(stream) >> kTermShift;

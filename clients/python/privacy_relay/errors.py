@@ -16,6 +16,7 @@ class ErrorCode(enum.IntEnum):
     STREAM_REPLACED = 10
     SLOW_SUBSCRIBER = 11
     STREAM_TERMINATED = 12
+    WRONG_CELL = 13
 
     @classmethod
     def _missing_(cls, value: object) -> "ErrorCode":

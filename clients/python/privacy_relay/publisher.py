@@ -400,7 +400,8 @@ class Publisher:
     def _create_resume_request(self, end_sequence: int | None = None,
                                unusable_relays: tuple[str, ...] = ()) -> messages.ResumeRequest:
         return messages.ResumeRequest(0, resolve_token(self._token), self._ticket, self._placement.generation,
-                                      end_sequence, self._stream_token, unusable_relays)
+                                      end_sequence, self._stream_token, unusable_relays,
+                                      creator_id=self._placement.creator_id)
 
     async def _resume_stream(self) -> None:
         backoff, contact_time = Backoff(0.05, 1), math.inf

@@ -30,5 +30,6 @@ def parse_message(message_class: type, body: bytes) -> object:
 
 def _convert_message(message: Any) -> object:
     return getattr(wire, message.DESCRIPTOR.name)(**{
-        field.name: _convert_message(value) if field.message_type else value
+        field.name: _convert_message(value) if field.message_type
+        else tuple(value) if field.label == field.LABEL_REPEATED else value
         for field, value in message.ListFields()})

@@ -33,7 +33,7 @@ struct BackupFlags {
 class StoreSession {
  public:
   explicit StoreSession(const Config& config)
-      : loop_(config.key_directory, Role::kController),
+      : loop_(std::make_shared<TlsContext>(config.key_directory, Role::kController, "", config.cell)),
         cipher_(loop_, load_face_key(config.key_directory)),
         store_(store::create_etcd_store(loop_, config, metrics_)) {
     spdlog::set_level(spdlog::level::warn);

@@ -16,6 +16,7 @@ struct ConformanceFlags {
   std::string transform_name;
   std::uint64_t seed = 1;
   std::filesystem::path config_path;
+  CellId cell{};
   std::string worker_address;
   std::filesystem::path model_directory;
   std::string policy;
@@ -55,7 +56,7 @@ void run_worker_checks(const ConformanceFlags& flags) {
   const Config config = load_config(flags.config_path);
   const Transform transform =
       Transform::load(flags.transform_name.empty() ? config.transforms.at(0) : flags.transform_name);
-  EventLoop loop(config.key_directory, Role::kRelay);
+  EventLoop loop(std::make_shared<TlsContext>(config.key_directory, Role::kRelay, "", flags.cell));
   const auto run_until = [&loop](const std::function<bool()>& is_done, Duration timeout) {
     return loop.run_until(is_done, timeout);
   };
@@ -86,6 +87,7 @@ void add_conformance_command(CLI::App& app) {
   CLI::App* worker = command->add_subcommand(
       "worker", "Test a worker with the relay certificate; it is overloaded briefly, so use an idle one");
   add_config_flag(*worker, flags->config_path);
+  add_cell_flag(*worker, flags->cell);
   worker->add_option("address", flags->worker_address, "HOST:PORT of the worker")->required();
   worker->add_option("--transform", flags->transform_name,
                      "The source of known answers (default: the first configured transform)");

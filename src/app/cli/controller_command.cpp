@@ -36,7 +36,7 @@ struct ControllerFlags : IndexedNodeFlags {
 };
 
 void run_controller(const ControllerFlags& flags) {
-  Config config = load_config(flags.config_path);
+  Config config = flags.load_cell_config();
   config.registry.deployment_id = flags.deployment_id.value_or(config.registry.deployment_id);
   flags.check_index(config.controllers.size(), "controllers");
   const ControllerAddresses& addresses = config.controllers[flags.index];
@@ -44,7 +44,8 @@ void run_controller(const ControllerFlags& flags) {
              .name = "controller-" + std::to_string(flags.index),
              .key_directory = config.key_directory,
              .http_listen_address = flags.get_bind_address(addresses.http_address),
-             .is_fault_injection_enabled = flags.is_fault_injection_enabled});
+             .is_fault_injection_enabled = flags.is_fault_injection_enabled,
+             .cell = config.cell});
   EventLoop& loop = node.get_loop();
   loop.set_coalescing_interval(kCoalescingInterval);
   TokenAuthority authority(config.key_directory);

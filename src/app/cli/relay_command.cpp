@@ -133,13 +133,14 @@ std::unique_ptr<audit::Recorder> create_audit_recorder(Node& node, const Config&
 }
 
 void run_relay(RelayFlags flags) {
-  const Config config = load_config(flags.config_path);
+  const Config config = flags.load_cell_config();
   flags.worker_pool = config.get_worker_pool(flags.zone);
   Node node({.role = Role::kRelay,
              .name = flags.name,
              .key_directory = config.key_directory,
              .http_listen_address = flags.http_listen_address,
-             .is_fault_injection_enabled = flags.is_fault_injection_enabled});
+             .is_fault_injection_enabled = flags.is_fault_injection_enabled,
+             .cell = config.cell});
   TokenAuthority authorizer(config.key_directory, {Action::kPublish, Action::kSubscribe});
   node.set_secret_reload([&authorizer] { authorizer.reload_keys(); });
   std::string lock_name = fmt::format("relay-{}.lock", flags.name);

@@ -17,7 +17,7 @@ struct StoreFlags {
 };
 
 store_supervisor::MemberOptions load_member_options(const StoreFlags& flags) {
-  const Config config = load_config(flags.node.config_path);
+  const Config config = flags.node.load_cell_config();
   flags.node.check_index(config.stores.size(), "stores");
   const StoreAddresses& addresses = config.stores[flags.node.index];
   return {.stores = config.stores,
@@ -27,7 +27,8 @@ store_supervisor::MemberOptions load_member_options(const StoreFlags& flags) {
                              flags.node.get_bind_address(addresses.http_address)},
           .key_directory = config.key_directory,
           .data_directory = flags.data_directory,
-          .erasure_period = std::chrono::seconds(flags.erasure_period_seconds)};
+          .erasure_period = std::chrono::seconds(flags.erasure_period_seconds),
+          .cell = config.cell};
 }
 
 void add_stop_token_routes(HttpServer& server, store_supervisor::StopTokens& tokens) {
@@ -53,7 +54,8 @@ void run_store(const StoreFlags& flags) {
              .name = options.get_name(),
              .key_directory = options.key_directory,
              .http_listen_address = options.bind_addresses.http_address,
-             .is_fault_injection_enabled = flags.node.is_fault_injection_enabled});
+             .is_fault_injection_enabled = flags.node.is_fault_injection_enabled,
+             .cell = options.cell});
   store_supervisor::StoreSupervisor supervisor(node.create_loop(), node.create_loop(), node.create_loop(),
                                                options, node.get_metrics());
   node.get_http_server().add_route("GET", "/v1/status", [&](const HttpRequest&) {

@@ -45,7 +45,7 @@ void add_debug_routes(Node& node, worker::Worker& worker) {
 }
 
 void run_worker(const WorkerFlags& flags) {
-  Config config = load_config(flags.node.config_path);
+  Config config = flags.node.load_cell_config();
   const std::string worker_pool = config.get_worker_pool(flags.node.zone);
   if (worker_pool.empty() && !flags.node.zone.empty()) {
     throw std::invalid_argument(fmt::format(
@@ -72,7 +72,8 @@ void run_worker(const WorkerFlags& flags) {
              .key_directory = config.key_directory,
              .http_listen_address = flags.node.http_listen_address,
              .is_fault_injection_enabled = flags.node.is_fault_injection_enabled,
-             .certificate_path = flags.certificate_path});
+             .certificate_path = flags.certificate_path,
+             .cell = config.cell});
   if (const std::string domain = node.get_tls_context().get_failure_domain();
       !domain.empty() && domain != flags.node.failure_domain) {
     throw std::invalid_argument(

@@ -39,7 +39,8 @@ std::shared_ptr<TlsContext> prepare_process(const NodeOptions& options) {
   google::protobuf::SetLogHandler([](google::protobuf::LogLevel /*level*/, const char* /*file_name*/,
                                      int /*line_number*/,
                                      const std::string& message) { spdlog::warn("protobuf: {}", message); });
-  return std::make_shared<TlsContext>(options.key_directory, options.role, options.certificate_path);
+  return std::make_shared<TlsContext>(options.key_directory, options.role, options.certificate_path,
+                                      options.cell);
 }
 
 }  // namespace

@@ -20,6 +20,7 @@ struct NodeOptions {
   std::string http_listen_address;
   bool is_fault_injection_enabled = false;
   std::filesystem::path certificate_path;  // Empty selects the role's certificate in key_directory.
+  CellId cell{};
 };
 
 // What every server process shares. It disables core dumps, raises the descriptor limit, sets up logging,

@@ -44,6 +44,14 @@ void add_fault_injection_flag(CLI::App& command, bool& is_enabled) {
   command.add_flag("--enable-fault-injection", is_enabled, "Serve the /debug endpoints; for tests only");
 }
 
+CLI::Option* add_cell_option(CLI::App& command, auto& cell, const std::string& description) {
+  return command
+      .add_option_function<std::uint32_t>(
+          "--cell", [&cell](std::uint32_t id) { cell = CellId{id}; }, description)
+      ->type_name("ID")
+      ->check(CLI::Range(0U, kMaxCellCount - 1));
+}
+
 void add_named_node_flags(CLI::App& command, auto& flags) {
   add_config_flag(command, flags.config_path);
   command.add_option("--name", flags.name, "Name of this node, unique in the cluster")
@@ -121,8 +129,17 @@ void add_config_flag(CLI::App& command, std::filesystem::path& config_path) {
       ->required();
 }
 
+void add_cell_flag(CLI::App& command, CellId& cell) {
+  add_cell_option(command, cell, "The cell; default: 0")->envname("PRIVACY_RELAY_CELL");
+}
+
+void add_cell_flag(CLI::App& command, std::optional<CellId>& cell) {
+  add_cell_option(command, cell, "Only this cell");
+}
+
 void add_node_flags(CLI::App& command, PoolNodeFlags& flags) {
   add_named_node_flags(command, flags);
+  add_cell_flag(command, flags.cell);
   add_address_flag(command, "--listen", flags.listen_address, "Address for the wire protocol")->required();
   add_address_flag(command, "--advertise", flags.advertise_address,
                    "Address that others connect to (default: --listen)");
@@ -139,6 +156,7 @@ void add_node_flags(CLI::App& command, GatewayNodeFlags& flags) {
 
 void add_node_flags(CLI::App& command, IndexedNodeFlags& flags) {
   add_config_flag(command, flags.config_path);
+  add_cell_flag(command, flags.cell);
   command.add_option("--index", flags.index, "This node's entry in the configuration, from 0")
       ->required()
       ->check(CLI::Range(0, INT_MAX));

@@ -3,7 +3,10 @@
 
 #include <cstddef>
 #include <filesystem>
+#include <optional>
 #include <string>
+
+#include "foundation/config/config.h"
 
 namespace CLI {
 class App;
@@ -11,9 +14,16 @@ class App;
 
 namespace privacy_relay {
 
-// A relay or worker.
-struct PoolNodeFlags {
+// A node or a command that belongs to one cell.
+struct CellFlags {
   std::filesystem::path config_path;
+  CellId cell{};
+
+  [[nodiscard]] Config load_cell_config() const { return load_config(config_path).select_cell(cell); }
+};
+
+// A relay or worker.
+struct PoolNodeFlags : CellFlags {
   std::string name;
   std::string listen_address;
   std::string advertise_address;
@@ -38,8 +48,7 @@ struct GatewayNodeFlags {
 };
 
 // A controller or store supervisor, whose addresses are in the configuration file.
-struct IndexedNodeFlags {
-  std::filesystem::path config_path;
+struct IndexedNodeFlags : CellFlags {
   std::size_t index = 0;
   std::string bind_host;
   bool is_fault_injection_enabled = false;
@@ -53,6 +62,10 @@ struct IndexedNodeFlags {
 // Adds the required option --config, whose default is the environment variable PRIVACY_RELAY_CONFIG.
 // The targets of these functions must outlive `command`.
 void add_config_flag(CLI::App& command, std::filesystem::path& config_path);
+// Adds --cell, whose default is the environment variable PRIVACY_RELAY_CELL, or else 0.
+void add_cell_flag(CLI::App& command, CellId& cell);
+// Adds --cell for a command that covers every cell without it.
+void add_cell_flag(CLI::App& command, std::optional<CellId>& cell);
 void add_node_flags(CLI::App& command, PoolNodeFlags& flags);
 void add_node_flags(CLI::App& command, GatewayNodeFlags& flags);
 void add_node_flags(CLI::App& command, IndexedNodeFlags& flags);

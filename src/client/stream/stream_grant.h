@@ -32,6 +32,7 @@ struct StreamGrant {
     wire::ResumeRequest request;
     request.set_token(get_token(creator));
     request.set_stream_token(stream_token);
+    request.set_creator_id(to_integer(creator));
     request.set_ticket(ticket);
     request.set_failed_generation(placement.generation());
     return request;

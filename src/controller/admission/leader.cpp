@@ -27,7 +27,8 @@ Leader::Leader(const Context& context, const Election::Term& term, double dispat
       ticket_key_(context.ticket_key),
       announced_at_(runtime_.now()),
       has_stream_records_(term.has_stream_records),
-      last_stream_id_(term.number << kTermShift),
+      last_stream_id_(term.number << kTermShift | std::uint64_t{to_integer(context.registry_options.cell)}
+                                                      << kCellShift),
       lease_holders_(runtime_, context.store, context.registry_options),
       installer_(runtime_, term.number, table_),
       lifetimes_(

@@ -647,6 +647,12 @@ bool Registry::has_local_alarm() const {
          });
 }
 
+// NOLINTNEXTLINE(readability-convert-member-functions-to-static)
+const ShardMap* Registry::find_shard_map() const {
+  static const ShardMap kInitialMap;
+  return &kInitialMap;
+}
+
 std::uint64_t Registry::get_revision() const {
   return implementation_->log_.get_revision();
 }

@@ -12,6 +12,7 @@
 #include "protocol/face_request.h"
 #include "protocol/registry.pb.h"
 #include "protocol/runtime.h"
+#include "protocol/shard_map.h"
 #include "store/client/store.h"
 
 namespace privacy_relay::registry {
@@ -36,6 +37,7 @@ struct RegistryOptions {
   std::uint64_t disk_id = 0;
   std::uint64_t recorded_term = 0;       // See RegistryHello.
   EventEncoder encode_events = nullptr;  // If set, each batch commits its events under get_outbox_key().
+  CellId cell{};
 };
 
 struct RegistryStatus {
@@ -119,6 +121,8 @@ class Registry {
   void set_lease_request_observer(std::function<void(const wire::LeaseRequest&)> on_request);
   // True if this controller has an alarm while another one confirms writes.
   [[nodiscard]] bool has_local_alarm() const;
+  // Null until it has been read from the store.
+  [[nodiscard]] const ShardMap* find_shard_map() const;
   [[nodiscard]] std::uint64_t get_revision() const;
   [[nodiscard]] RegistryStatus get_status() const;
 

@@ -19,22 +19,30 @@ constexpr double kPictureIngressBytesPerSecond = 250e6;
 constexpr double kPictureFramesPerSecond = 750;
 constexpr auto kPolicyNames = std::to_array<std::string_view>({"creator_only", "strangers"});
 
+void visit_members(auto& root, auto& cell) {
+  root.visit_strings("relay_addresses", cell.relay_addresses);
+  root.visit_tables("controllers", cell.controllers, [](auto& table, auto& controller) {
+    table.visit_address("address", controller.address);
+    table.visit_address("http_address", controller.http_address);
+  });
+  root.visit_tables("stores", cell.stores, [](auto& table, auto& store) {
+    table.visit_address("client_address", store.client_address);
+    table.visit_address("peer_address", store.peer_address);
+    table.visit_address("http_address", store.http_address);
+  });
+}
+
 // Every key and its range, for both reading and writing. docs/reference/configuration.md describes them.
 void visit_config(auto& root, auto& config) {
   root.visit_path("key_directory", config.key_directory);
   root.visit_path("state_directory", config.state_directory);
   root.visit_choice("verifier", config.verifier, kVerifierKindNames);
   root.visit_strings("transforms", config.transforms);
-  root.visit_strings("relay_addresses", config.relay_addresses);
   root.visit_strings("enroller_addresses", config.enroller_addresses);
-  root.visit_tables("controllers", config.controllers, [](auto& table, auto& controller) {
-    table.visit_address("address", controller.address);
-    table.visit_address("http_address", controller.http_address);
-  });
-  root.visit_tables("stores", config.stores, [](auto& table, auto& store) {
-    table.visit_address("client_address", store.client_address);
-    table.visit_address("peer_address", store.peer_address);
-    table.visit_address("http_address", store.http_address);
+  visit_members(root, config);
+  root.visit_tables("cells", config.other_cells, [](auto& table, auto& cell) {
+    table.visit_cell_id("id", cell.id);
+    visit_members(table, cell);
   });
   root.visit_tables("worker_pools", config.worker_pools, [](auto& table, auto& pool) {
     table.visit_string("name", pool.name);
@@ -101,22 +109,29 @@ void visit_config(auto& root, auto& config) {
   });
 }
 
-// Two entries for one process would let it count twice toward a majority.
-void reject_duplicate_addresses(const TableReader& root, const Config& config) {
-  std::set<std::string> addresses;
+// `prefix` is the name of the cell's table with a trailing dot, or empty. `addresses` has those of the
+// earlier cells: two entries for one process would let it count twice toward a majority, or in two cells.
+void validate_members(const TableReader& root, const std::string& prefix, const auto& cell,
+                      std::set<std::string>& addresses) {
+  if (cell.controllers.empty() || cell.controllers.size() > kMaxMemberCount) {
+    root.fail(prefix + "controllers", fmt::format("must have 1 to {} entries", kMaxMemberCount));
+  }
+  if (cell.stores.size() > kMaxMemberCount) {
+    root.fail(prefix + "stores", fmt::format("must have at most {} entries", kMaxMemberCount));
+  }
   const auto check_address = [&](const std::string& key, const std::string& address) {
     if (!addresses.insert(address).second) {
-      root.fail(key, fmt::format("repeats the address {}", address));
+      root.fail(prefix + key, fmt::format("repeats the address {}", address));
     }
   };
-  for (std::size_t index = 0; index < config.controllers.size(); ++index) {
-    check_address(fmt::format("controllers[{}].address", index), config.controllers[index].address);
-    check_address(fmt::format("controllers[{}].http_address", index), config.controllers[index].http_address);
+  for (std::size_t index = 0; index < cell.controllers.size(); ++index) {
+    check_address(fmt::format("controllers[{}].address", index), cell.controllers[index].address);
+    check_address(fmt::format("controllers[{}].http_address", index), cell.controllers[index].http_address);
   }
-  for (std::size_t index = 0; index < config.stores.size(); ++index) {
-    check_address(fmt::format("stores[{}].client_address", index), config.stores[index].client_address);
-    check_address(fmt::format("stores[{}].peer_address", index), config.stores[index].peer_address);
-    check_address(fmt::format("stores[{}].http_address", index), config.stores[index].http_address);
+  for (std::size_t index = 0; index < cell.stores.size(); ++index) {
+    check_address(fmt::format("stores[{}].client_address", index), cell.stores[index].client_address);
+    check_address(fmt::format("stores[{}].peer_address", index), cell.stores[index].peer_address);
+    check_address(fmt::format("stores[{}].http_address", index), cell.stores[index].http_address);
   }
 }
 
@@ -144,14 +159,32 @@ void validate_deployment(const TableReader& root, const Config& config) {
   if (config.key_directory.empty()) {
     root.fail("key_directory", "is required");
   }
-  if (config.controllers.empty() || config.controllers.size() > kMaxMemberCount) {
-    root.fail("controllers", fmt::format("must have 1 to {} entries", kMaxMemberCount));
+  std::set<std::string> addresses;
+  validate_members(root, "", config, addresses);
+  std::set<CellId> ids;
+  for (std::size_t index = 0; index < config.other_cells.size(); ++index) {
+    const CellConfig& cell = config.other_cells[index];
+    if (!ids.insert(cell.id).second) {
+      root.fail(fmt::format("cells[{}].id", index), fmt::format("repeats the ID {}", to_integer(cell.id)));
+    }
+    validate_members(root, fmt::format("cells[{}].", index), cell, addresses);
   }
-  if (config.stores.size() > kMaxMemberCount) {
-    root.fail("stores", fmt::format("must have at most {} entries", kMaxMemberCount));
-  }
-  reject_duplicate_addresses(root, config);
   validate_worker_pools(root, config);
+}
+
+std::vector<CellAddresses> list_cell_addresses(const Config& config,
+                                               std::string ControllerAddresses::*member) {
+  std::vector<CellAddresses> cells;
+  const auto add_cell = [&](CellId id, const std::vector<ControllerAddresses>& controllers) {
+    cells.push_back({id, std::vector<std::string>(controllers.size())});
+    std::ranges::transform(controllers, cells.back().addresses.begin(), member);
+  };
+  add_cell(config.cell, config.controllers);
+  for (const CellConfig& cell : config.other_cells) {
+    add_cell(cell.id, cell.controllers);
+  }
+  std::ranges::sort(cells, {}, &CellAddresses::id);
+  return cells;
 }
 
 Config read_settings(const toml::table& table, const std::filesystem::path& path) {
@@ -239,6 +272,40 @@ std::string Config::get_worker_pool(const std::string& zone) const {
                      : fmt::format("--zone is {:?}, but no entry of [[worker_pools]] lists it", zone));
   }
   return "";
+}
+
+Config Config::select_cell(CellId id) const {
+  Config config = *this;
+  if (id == cell) {
+    return config;
+  }
+  const auto selected = std::ranges::find(config.other_cells, id, &CellConfig::id);
+  if (selected == config.other_cells.end()) {
+    throw std::invalid_argument(
+        fmt::format("the configuration has no [[cells]] entry with id = {}", to_integer(id)));
+  }
+  std::swap(config.cell, selected->id);
+  std::swap(config.controllers, selected->controllers);
+  std::swap(config.stores, selected->stores);
+  std::swap(config.relay_addresses, selected->relay_addresses);
+  const std::filesystem::path root = cell == CellId{} ? state_directory : state_directory.parent_path();
+  config.state_directory = id == CellId{} ? root : root / get_cell_name(id);
+  return config;
+}
+
+std::vector<CellId> Config::get_cell_ids() const {
+  std::vector<CellId> ids = {cell};
+  std::ranges::transform(other_cells, std::back_inserter(ids), &CellConfig::id);
+  std::ranges::sort(ids);
+  return ids;
+}
+
+std::vector<CellAddresses> Config::get_cell_addresses() const {
+  return list_cell_addresses(*this, &ControllerAddresses::address);
+}
+
+std::vector<CellAddresses> Config::get_cell_http_addresses() const {
+  return list_cell_addresses(*this, &ControllerAddresses::http_address);
 }
 
 Config parse_config(std::string_view text, const std::filesystem::path& path) {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "foundation/base/frame_format.h"
+#include "foundation/base/shard.h"
 #include "foundation/base/types.h"
 
 namespace privacy_relay {
@@ -42,6 +43,14 @@ struct StoreAddresses {
 struct WorkerPoolConfig {
   std::string name;
   std::vector<std::string> zones;
+};
+
+// [[cells]]. The same keys at the top level describe cell 0.
+struct CellConfig {
+  CellId id{};
+  std::vector<ControllerAddresses> controllers;
+  std::vector<StoreAddresses> stores;
+  std::vector<std::string> relay_addresses;
 };
 
 // [relay]
@@ -142,6 +151,9 @@ struct Config {
   VerifierKind verifier = VerifierKind::kChecker;
   // Built-in names or plugin paths. A worker runs the first; a relay verifies all of them.
   std::vector<std::string> transforms = {"stand-in"};
+  // The cell to which state_directory, controllers, stores and relay_addresses belong. See select_cell().
+  CellId cell{};
+  std::vector<CellConfig> other_cells;
   std::vector<ControllerAddresses> controllers;
   std::vector<StoreAddresses> stores;
   std::vector<WorkerPoolConfig> worker_pools;
@@ -162,6 +174,14 @@ struct Config {
   // Returns the pool of a node with this --zone, which is empty without `worker_pools`. Throws
   // std::invalid_argument if no pool lists `zone`.
   [[nodiscard]] std::string get_worker_pool(const std::string& zone) const;
+
+  // Returns the same deployment as seen from cell `id`. Throws std::invalid_argument if there is no such
+  // cell.
+  [[nodiscard]] Config select_cell(CellId id) const;
+  // These three cover every cell, in the order of the IDs.
+  [[nodiscard]] std::vector<CellId> get_cell_ids() const;
+  [[nodiscard]] std::vector<CellAddresses> get_cell_addresses() const;
+  [[nodiscard]] std::vector<CellAddresses> get_cell_http_addresses() const;
 };
 
 // Throws std::runtime_error that names the file, line and key of an unknown key or an invalid value.
@@ -173,7 +193,7 @@ struct Config {
 // Like load_config(), for the content of the file at `path`.
 [[nodiscard]] Config parse_config(std::string_view text, const std::filesystem::path& path);
 
-// Returns TOML that load_config() reads as an equal Config.
+// Returns TOML that load_config() reads as an equal Config. Requires that cell 0 is selected.
 [[nodiscard]] std::string format_config(const Config& config);
 // For the file at `path`. A program of an earlier release refuses a key that it does not know.
 [[nodiscard]] std::string format_config_without_defaults(const Config& config,

@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "foundation/base/address.h"
+#include "foundation/base/shard.h"
 #include "foundation/config/table_reader.h"
 
 namespace privacy_relay {
@@ -23,6 +24,11 @@ class ConfigReader {
     } else {
       target = table_.read_number(key, minimum, maximum).value_or(target);
     }
+  }
+  // The key is required. `key` must outlive the reader.
+  void visit_cell_id(std::string_view key, CellId& target) {
+    required_keys_.push_back(key);
+    target = CellId{table_.read_integer<std::uint32_t>(key, 1, kMaxCellCount - 1).value_or(0)};
   }
   void visit_milliseconds(std::string_view key, Duration& target, double minimum, double maximum) {
     target = table_.read_duration(key, minimum, maximum).value_or(target);
@@ -88,6 +94,7 @@ class ConfigWriter {
     table.insert(key,
                  static_cast<std::conditional_t<std::is_integral_v<Number>, std::int64_t, double>>(value));
   }
+  void visit_cell_id(const std::string& key, CellId value) { table.insert(key, to_integer(value)); }
   void visit_milliseconds(const std::string& key, Duration value, double /*minimum*/, double /*maximum*/) {
     table.insert(key, std::chrono::duration<double, std::milli>(value).count());
   }

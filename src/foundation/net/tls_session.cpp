@@ -92,6 +92,8 @@ TlsStatus TlsSession::continue_handshake(ByteView& input, OutputCursor& output) 
     const TlsStatus status = fail();
     if (verification == X509_V_ERR_APPLICATION_VERIFICATION) {
       error_ = "the peer's certificate does not have the expected role";
+    } else if (verification == X509_V_ERR_PERMITTED_VIOLATION) {
+      error_ = "the peer's certificate belongs to another cell";
     } else if (verification != X509_V_OK) {
       error_ += fmt::format(": {}", X509_verify_cert_error_string(verification));
     }

@@ -1,5 +1,6 @@
 #include "foundation/security/certificates.h"
 
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 #include <openssl/ec.h>
 #include <openssl/err.h>
@@ -95,7 +96,7 @@ Identity create_authority(const std::string& common_name) {
 
 Identity issue_identity(const Identity& authority, const std::string& common_name,
                         const std::vector<std::string>& hosts, std::chrono::seconds lifetime,
-                        const std::string& failure_domain) {
+                        const std::string& failure_domain, CellId cell) {
   std::vector<std::string> names;
   names.reserve(hosts.size());
   for (const std::string& host : hosts) {
@@ -105,6 +106,9 @@ Identity issue_identity(const Identity& authority, const std::string& common_nam
   check_openssl(failure_domain.empty() || add_subject_attribute(identity.certificate.get(),
                                                                 kFailureDomainAttribute, failure_domain),
                 "add the failure domain to a certificate");
+  check_openssl(cell == CellId{} || add_subject_attribute(identity.certificate.get(),
+                                                          NID_organizationalUnitName, get_cell_name(cell)),
+                "add the cell to a certificate");
   sign_certificate(identity.certificate.get(), authority,
                    {{NID_basic_constraints, "critical,CA:FALSE"},
                     {NID_key_usage, "critical,digitalSignature"},
@@ -122,6 +126,14 @@ std::string read_subject_attribute(const X509* certificate, int attribute) {
   const ASN1_STRING* value = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index));
   return {reinterpret_cast<const char*>(ASN1_STRING_get0_data(value)),
           static_cast<std::size_t>(ASN1_STRING_length(value))};
+}
+
+CellId read_cell(const X509* certificate) {
+  const std::string unit = read_subject_attribute(certificate, NID_organizationalUnitName);
+  const std::string prefix = "cell-";
+  std::uint32_t id = 0;
+  return unit.starts_with(prefix) && absl::SimpleAtoi(unit.substr(prefix.size()), &id) ? CellId{id}
+                                                                                       : CellId{};
 }
 
 }  // namespace privacy_relay

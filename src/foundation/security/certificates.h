@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "foundation/base/shard.h"
 #include "foundation/security/openssl_support.h"
 
 namespace privacy_relay {
@@ -31,9 +32,11 @@ inline constexpr int kFailureDomainAttribute = NID_localityName;
 [[nodiscard]] Identity issue_identity(const Identity& authority, const std::string& common_name,
                                       const std::vector<std::string>& hosts,
                                       std::chrono::seconds lifetime = kCertificateLifetime,
-                                      const std::string& failure_domain = {});
+                                      const std::string& failure_domain = {}, CellId cell = {});
 
 // `attribute` is an OpenSSL NID. Returns an empty string if the subject does not have it.
 [[nodiscard]] std::string read_subject_attribute(const X509* certificate, int attribute);
+// The organizational unit has the name of a cell other than 0.
+[[nodiscard]] CellId read_cell(const X509* certificate);
 
 }  // namespace privacy_relay

@@ -106,7 +106,7 @@ std::runtime_error make_pair_error(const fs::path& missing_path, const fs::path&
 }
 
 // Throws if generate_keys() could complete `key_directory` only by replacing a key or dropping revocations.
-void check_completable(const fs::path& key_directory) {
+void check_completable(const fs::path& key_directory, CellId cell) {
   const fs::path bundle_path = key_directory / kAuthorityBundleFile;
   std::vector<fs::path> paths = {key_directory / kNodeAuthorityFile, key_directory / kStoreAuthorityFile};
   for (const fs::path& authority_path : paths) {
@@ -120,7 +120,7 @@ void check_completable(const fs::path& key_directory) {
     }
   }
   for (const Role role : kCertifiedRoles) {
-    paths.push_back(get_certificate_paths(key_directory, role).certificate);
+    paths.push_back(get_certificate_paths(key_directory, role, cell).certificate);
     if (fs::exists(paths.back()) && !fs::exists(bundle_path)) {
       throw std::runtime_error(fmt::format(
           "{} is missing, and its revocation list cannot be generated; copy the file from a node or, if no "
@@ -153,20 +153,29 @@ Identity load_issuer(const fs::path& key_directory, Role role) {
 }
 
 Identity issue_role_identity(const fs::path& key_directory, Role role, std::vector<std::string> hosts,
-                             const std::string& failure_domain = {}) {
+                             const std::string& failure_domain = {}, CellId cell = {}) {
   hosts.insert(hosts.end(), {"localhost", "127.0.0.1", "::1"});
   return issue_identity(load_issuer(key_directory, role), std::string(get_role_name(role)), hosts,
-                        kCertificateLifetime, failure_domain);
+                        kCertificateLifetime, failure_domain, is_cell_role(role) ? cell : CellId{});
+}
+
+// The roles that serve the whole deployment count as those of cell 0.
+std::vector<Role> list_roles(CellId cell) {
+  std::vector<Role> roles;
+  std::ranges::copy_if(kCertifiedRoles, std::back_inserter(roles),
+                       [cell](Role role) { return cell == CellId{} || is_cell_role(role); });
+  return roles;
 }
 
 // All are issued before any is written, so that an invalid host changes no file.
-void issue_role_certificates(const fs::path& key_directory, std::span<const Role> roles, HostsByRole hosts) {
+void issue_role_certificates(const fs::path& key_directory, std::span<const Role> roles, HostsByRole hosts,
+                             CellId cell) {
   std::map<Role, Identity> identities;
   for (const Role role : roles) {
-    identities[role] = issue_role_identity(key_directory, role, hosts[role]);
+    identities[role] = issue_role_identity(key_directory, role, hosts[role], {}, cell);
   }
   for (const auto& [role, identity] : identities) {
-    const CertificatePaths paths = get_certificate_paths(key_directory, role);
+    const CertificatePaths paths = get_certificate_paths(key_directory, role, cell);
     write_identity(identity, paths.certificate, paths.private_key);
   }
 }
@@ -235,26 +244,27 @@ fs::path get_key_path(fs::path certificate_path) {
   return certificate_path.replace_extension(".key");
 }
 
-CertificatePaths get_certificate_paths(const fs::path& key_directory, Role role) {
+CertificatePaths get_certificate_paths(const fs::path& key_directory, Role role, CellId cell) {
   CertificatePaths paths{.authority = key_directory / kAuthorityBundleFile};
   if (role != Role::kClient) {
-    paths.certificate = key_directory / fmt::format("{}.crt", get_role_name(role));
-    paths.private_key = key_directory / fmt::format("{}.key", get_role_name(role));
+    const std::string suffix = is_cell_role(role) && cell != CellId{} ? "-" + get_cell_name(cell) : "";
+    paths.certificate = key_directory / fmt::format("{}{}.crt", get_role_name(role), suffix);
+    paths.private_key = get_key_path(paths.certificate);
   }
   return paths;
 }
 
-void generate_keys(const fs::path& key_directory, const HostsByRole& hosts) {
+void generate_keys(const fs::path& key_directory, const HostsByRole& hosts, CellId cell) {
   create_private_directory(key_directory);
-  check_completable(key_directory);
+  check_completable(key_directory, cell);
   if (!fs::exists(key_directory / kAuthorityBundleFile)) {
     create_authorities(key_directory);
   }
-  std::vector<Role> roles;
-  std::copy_if(kCertifiedRoles.begin(), kCertifiedRoles.end(), std::back_inserter(roles), [&](Role role) {
-    return !fs::exists(get_certificate_paths(key_directory, role).certificate);
+  std::vector<Role> roles = list_roles(cell);
+  std::erase_if(roles, [&](Role role) {
+    return fs::exists(get_certificate_paths(key_directory, role, cell).certificate);
   });
-  issue_role_certificates(key_directory, roles, hosts);
+  issue_role_certificates(key_directory, roles, hosts, cell);
   for (const std::string& file : get_secret_files(Role::kController)) {
     if (!fs::exists(key_directory / file)) {
       std::string secret(kSecretBytes, '\0');
@@ -265,22 +275,22 @@ void generate_keys(const fs::path& key_directory, const HostsByRole& hosts) {
   }
 }
 
-void generate_keys(const fs::path& key_directory, const std::vector<std::string>& shared_hosts) {
+void generate_keys(const fs::path& key_directory, const std::vector<std::string>& shared_hosts, CellId cell) {
   HostsByRole hosts;
   for (const Role role : kCertifiedRoles) {
     hosts[role] = shared_hosts;
   }
-  generate_keys(key_directory, hosts);
+  generate_keys(key_directory, hosts, cell);
 }
 
-void renew_certificates(const fs::path& key_directory, const HostsByRole& hosts) {
-  issue_role_certificates(key_directory, kCertifiedRoles, hosts);
+void renew_certificates(const fs::path& key_directory, const HostsByRole& hosts, CellId cell) {
+  issue_role_certificates(key_directory, list_roles(cell), hosts, cell);
 }
 
-void export_keys(const fs::path& key_directory, Role role, const fs::path& output_directory) {
+void export_keys(const fs::path& key_directory, Role role, const fs::path& output_directory, CellId cell) {
   std::vector<fs::path> sources = list_shared_files(key_directory, role);
   if (role != Role::kClient) {
-    const CertificatePaths paths = get_certificate_paths(key_directory, role);
+    const CertificatePaths paths = get_certificate_paths(key_directory, role, cell);
     if (TrustBundle(paths.authority).is_revoked(read_certificate(paths.certificate).get())) {
       throw std::runtime_error(
           fmt::format("{} is revoked; run `keys renew` first", paths.certificate.string()));
@@ -299,14 +309,14 @@ void export_keys(const fs::path& key_directory, Role role, const fs::path& outpu
 
 void issue_node_certificate(const fs::path& key_directory, Role role, const std::string& node_name,
                             const std::vector<std::string>& hosts, const fs::path& certificate_path,
-                            const std::string& failure_domain) {
+                            const std::string& failure_domain, CellId cell) {
   if (role == Role::kClient || is_store_client(role)) {
     throw std::invalid_argument(fmt::format(
         "only a relay, worker, gateway, enroller or admin can have a certificate of its own, not a {}",
         get_role_name(role)));
   }
   const fs::path node_directory = get_node_directory(key_directory, node_name);
-  const Identity identity = issue_role_identity(key_directory, role, hosts, failure_domain);
+  const Identity identity = issue_role_identity(key_directory, role, hosts, failure_domain, cell);
   // Recorded first, so that no certificate exists which revoke_node() would miss.
   create_key_subdirectory(node_directory.parent_path());
   create_key_subdirectory(node_directory);
@@ -324,9 +334,10 @@ void issue_server_certificate(const fs::path& key_directory, const std::vector<s
 
 void export_node_keys(const fs::path& key_directory, Role role, const std::string& node_name,
                       const std::vector<std::string>& hosts, const fs::path& output_directory,
-                      const std::string& failure_domain) {
+                      const std::string& failure_domain, CellId cell) {
   issue_node_certificate(key_directory, role, node_name, hosts,
-                         get_certificate_paths(output_directory, role).certificate, failure_domain);
+                         get_certificate_paths(output_directory, role, cell).certificate, failure_domain,
+                         cell);
   copy_private_files(list_shared_files(key_directory, role), output_directory);
 }
 

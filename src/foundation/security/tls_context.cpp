@@ -24,6 +24,13 @@ Role get_certificate_role(const X509* certificate) {
   return parse_role(read_subject_attribute(certificate, NID_commonName)).value_or(Role::kClient);
 }
 
+// `own_certificate` is null in a client without one.
+bool is_of_other_cell(const X509* peer_certificate, const X509* own_certificate) {
+  return own_certificate != nullptr && is_cell_role(get_certificate_role(own_certificate)) &&
+         is_cell_role(get_certificate_role(peer_certificate)) &&
+         read_cell(peer_certificate) != read_cell(own_certificate);
+}
+
 int verify_not_revoked(int is_chain_valid, X509_STORE_CTX* verification) {
   if (is_chain_valid == 1 && is_current_certificate_revoked(verification)) {
     X509_STORE_CTX_set_error(verification, X509_V_ERR_CERT_REVOKED);
@@ -42,6 +49,14 @@ template <Role kExpectedRole>
 int verify_role(int is_chain_valid, X509_STORE_CTX* verification) {
   if (is_chain_valid == 1 && get_certificate_role(X509_STORE_CTX_get0_cert(verification)) != kExpectedRole) {
     X509_STORE_CTX_set_error(verification, X509_V_ERR_APPLICATION_VERIFICATION);
+    return 0;
+  }
+  const X509* own_certificate = SSL_get_certificate(
+      static_cast<SSL*>(X509_STORE_CTX_get_ex_data(verification, SSL_get_ex_data_X509_STORE_CTX_idx())));
+  // Controllers forward requests to other cells, where they have the rights of a client.
+  if (is_chain_valid == 1 && is_of_other_cell(X509_STORE_CTX_get0_cert(verification), own_certificate) &&
+      (kExpectedRole != Role::kController || get_certificate_role(own_certificate) != Role::kController)) {
+    X509_STORE_CTX_set_error(verification, X509_V_ERR_PERMITTED_VIOLATION);
     return 0;
   }
   return verify_not_revoked(is_chain_valid, verification);
@@ -71,7 +86,7 @@ int verify_certificate(X509* certificate, X509_STORE* authorities, const char* p
   return error == X509_V_OK ? X509_V_ERR_UNSPECIFIED : error;
 }
 
-void validate_identity(const Identity& identity, X509_STORE* authorities, Role role,
+void validate_identity(const Identity& identity, X509_STORE* authorities, Role role, CellId cell,
                        const CertificatePaths& paths) {
   X509* certificate = identity.certificate.get();
   ERR_clear_error();
@@ -86,6 +101,11 @@ void validate_identity(const Identity& identity, X509_STORE* authorities, Role r
   if (get_certificate_role(certificate) != role) {
     throw std::runtime_error(
         fmt::format("the common name of {} is not {}", paths.certificate.string(), get_role_name(role)));
+  }
+  if (is_cell_role(role) && read_cell(certificate) != cell) {
+    throw std::runtime_error(fmt::format("{} belongs to cell {}, but --cell is {}",
+                                         paths.certificate.string(), to_integer(read_cell(certificate)),
+                                         to_integer(cell)));
   }
 }
 
@@ -149,8 +169,8 @@ void SslDeleter::operator()(SSL* session) const {
 }
 
 TlsContext::TlsContext(const std::filesystem::path& key_directory, Role role,
-                       const std::filesystem::path& certificate_path)
-    : paths_(get_certificate_paths(key_directory, role)), role_(role) {
+                       const std::filesystem::path& certificate_path, CellId cell)
+    : paths_(get_certificate_paths(key_directory, role, cell)), role_(role), cell_(cell) {
   if (!certificate_path.empty()) {
     paths_.certificate = certificate_path;
     paths_.private_key = get_key_path(certificate_path);
@@ -168,7 +188,7 @@ void TlsContext::reload() {
   if (role_ != Role::kClient) {
     credentials->identity.certificate = read_certificate(paths_.certificate);
     credentials->identity.private_key = read_private_key(paths_.private_key);
-    validate_identity(credentials->identity, credentials->authorities.get(), role_, paths_);
+    validate_identity(credentials->identity, credentials->authorities.get(), role_, cell_, paths_);
     credentials->expiry_time =
         std::min(credentials->expiry_time, read_expiry_time(credentials->identity.certificate.get()));
   }
@@ -257,7 +277,10 @@ std::shared_ptr<const TlsContext::Credentials> TlsContext::get_credentials() con
 Role get_peer_role(const SSL* session) {
   const X509* certificate = SSL_get0_peer_certificate(session);
   const bool is_verified = certificate != nullptr && SSL_get_verify_result(session) == X509_V_OK;
-  return is_verified ? get_certificate_role(certificate) : Role::kClient;
+  return is_verified &&
+                 (SSL_is_server(session) == 0 || !is_of_other_cell(certificate, SSL_get_certificate(session)))
+             ? get_certificate_role(certificate)
+             : Role::kClient;
 }
 
 }  // namespace privacy_relay

@@ -27,8 +27,9 @@ class TlsContext {
  public:
   // Role::kClient needs only the CA certificate. Throws std::runtime_error that names an invalid file.
   // Unless it is empty, `certificate_path` replaces the role's certificate, and its key the role's key.
+  // If is_cell_role(role), the certificate must be of `cell`.
   TlsContext(const std::filesystem::path& key_directory, Role role,
-             const std::filesystem::path& certificate_path = {});
+             const std::filesystem::path& certificate_path = {}, CellId cell = {});
 
   // Reads the files again. If they are invalid it throws
   // std::runtime_error, and the previous certificate stays in use.
@@ -37,7 +38,8 @@ class TlsContext {
   // The session accepts a peer without a certificate.
   [[nodiscard]] SslPointer create_server_session(
       InvalidCertificatePolicy policy = InvalidCertificatePolicy::kRefuse) const;
-  // The handshake fails unless the server's certificate has `server_role`.
+  // The handshake fails unless the server's certificate has `server_role`. Among the roles of cells it must
+  // also have this node's cell, except between two controllers.
   [[nodiscard]] SslPointer create_client_session(Role server_role) const;
   // Gives a context that another library owns the same identity and checks as create_client_session().
   void configure_client_context(SSL_CTX* context, Role server_role) const;
@@ -66,6 +68,7 @@ class TlsContext {
 
   CertificatePaths paths_;
   Role role_;
+  CellId cell_{};
   std::atomic<std::uint64_t> trust_generation_ = 0;
   mutable std::mutex mutex_;
   std::shared_ptr<const Credentials> credentials_;
@@ -73,7 +76,7 @@ class TlsContext {
   std::map<std::string, std::shared_ptr<DomainBinding>> domains_by_public_key_;
 };
 
-// Requires a completed handshake.
+// Requires a completed handshake. To a server, a node of another cell is a Role::kClient.
 [[nodiscard]] Role get_peer_role(const SSL* session);
 
 }  // namespace privacy_relay

@@ -108,7 +108,9 @@ std::vector<std::string> list_incomplete_relays(const KnownRelays& known,
 }  // namespace
 
 ClusterReader::ClusterReader(const Config& config, Role role)
-    : loop_(config.key_directory, role), client_(loop_, Role::kRelay), known_(list_relays(loop_, config)) {}
+    : loop_(std::make_shared<TlsContext>(config.key_directory, role, "", config.cell)),
+      client_(loop_, Role::kRelay),
+      known_(list_relays(loop_, config)) {}
 
 SourceErrors ClusterReader::query_relays(Report& report) {
   std::erase_if(known_.relays, [&report](const auto& entry) {

@@ -16,7 +16,7 @@ std::string make_listen_url(const std::string& address) {
 std::vector<std::string> make_etcd_arguments(const MemberOptions& options,
                                              const std::filesystem::path& replica_path,
                                              bool accepts_controllers) {
-  const CertificatePaths paths = get_certificate_paths(options.key_directory, Role::kStore);
+  const CertificatePaths paths = get_certificate_paths(options.key_directory, Role::kStore, options.cell);
   const std::string authority = replica_path / kEtcdAuthorityFile;
   const std::string certificate = paths.certificate;
   const std::string private_key = paths.private_key;

@@ -23,6 +23,7 @@ struct MemberOptions {
   std::filesystem::path key_directory;
   std::filesystem::path data_directory;
   std::chrono::seconds erasure_period{};
+  CellId cell{};
 
   [[nodiscard]] std::string get_peer_url() const { return "https://" + stores[index].peer_address; }
   [[nodiscard]] std::string get_name() const { return "store-" + std::to_string(index); }
