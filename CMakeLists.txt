@@ -38,7 +38,7 @@ add_module(database foundation/database process SQLite::SQLite3)
 add_module(backup controller/backup registry database detect)
 add_module(audit relay/audit api_client database frame absl::time)
 add_module(directory relay/registry_client protocol)
-add_module(controller "controller;controller/admission;controller/frontend;controller/events;controller/streams;controller/membership;controller/api;controller/api/*"
+add_module(controller "controller;controller/admission;controller/frontend;controller/events;controller/shards;controller/streams;controller/membership;controller/api;controller/api/*"
            registry api_client client audit verify)
 include(cmake/status_page.cmake)
 add_module(relay relay/stream dispatch directory config)

@@ -141,6 +141,39 @@ paths:
         '401': {$ref: '#/components/responses/MissingToken'}
         '403': {$ref: '#/components/responses/DeniedToken'}
         '503': {$ref: '#/components/responses/Unavailable'}
+  /v1/shards:
+    get:
+      operationId: getShards
+      summary: Read this cell's table of the shards, through the store's consensus
+      parameters:
+        - $ref: '#/components/parameters/ExpectedCell'
+      responses: &shard_responses
+        '200':
+          description: The table
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/ShardTable'}
+        '400': {$ref: '#/components/responses/InvalidRequest'}
+        '401': {$ref: '#/components/responses/MissingToken'}
+        '403': {$ref: '#/components/responses/DeniedToken'}
+        '409':
+          description: The controller is in another cell, or the table does not permit the change
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/Error'}
+        '503': {$ref: '#/components/responses/Unavailable'}
+  /v1/shards/hints:
+    post:
+      operationId: addShardHints
+      summary: Tell the cell newer owners of the shards that it does not have. Only `privacy-relay shards` should send it.
+      parameters:
+        - $ref: '#/components/parameters/ExpectedCell'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: '#/components/schemas/ShardOwners'}
+      responses: *shard_responses
   /v1/streams:
     get:
       operationId: listStreams
@@ -510,6 +543,11 @@ components:
     faceToken:
       {type: http, scheme: bearer, bearerFormat: JWT, description: privacy-relay token --action face --creator ID}
   parameters:
+    ExpectedCell:
+      name: cell
+      in: query
+      description: A controller of another cell refuses the request
+      schema: {type: integer}
     creator: {name: creator, in: path, required: true, schema: {$ref: '#/components/schemas/Decimal'}}
     name: {name: name, in: path, required: true, description: The node's --name, schema: {type: string}}
     expectedVersion:
@@ -630,6 +668,21 @@ components:
         application/json:
           schema: {$ref: '#/components/schemas/Error'}
   schemas:
+    ShardOwners:
+      type: object
+      description: Each list has one element for each of the 1,024 shards
+      required: [owners, epochs]
+      properties:
+        owners: {type: array, items: {type: integer}}
+        epochs: {type: array, items: {type: integer}, description: 0 while the shard has no owner}
+    ShardTable:
+      allOf:
+        - $ref: '#/components/schemas/ShardOwners'
+        - type: object
+          required: [cell, states]
+          properties:
+            cell: {type: integer}
+            states: {type: array, items: {enum: [foreign, served]}}
     Decimal: {type: string, pattern: '^[0-9]+$'}
     OverrideKind: {enum: [force-black, quarantine-worker, drain-worker, drain-relay]}
     Error:

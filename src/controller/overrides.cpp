@@ -1,5 +1,6 @@
 #include "controller/overrides.h"
 
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 #include <xxhash.h>
@@ -7,6 +8,7 @@
 #include <algorithm>
 
 #include "controller/registry/registry.h"
+#include "protocol/shard_table.h"
 
 namespace privacy_relay::controller {
 namespace {
@@ -42,6 +44,13 @@ bool has_unhashed_id(const wire::OverrideList& list, std::uint64_t id) {
 }
 
 }  // namespace
+
+std::optional<ShardId> find_override_shard(wire::OverrideKind kind, const std::string& target) {
+  std::uint64_t creator_id = 0;
+  return kind == wire::OVERRIDE_CREATOR_BLACK && absl::SimpleAtoi(target, &creator_id)
+             ? std::optional(get_shard(CreatorId{creator_id}))
+             : std::nullopt;
+}
 
 Overrides::Overrides(Runtime& runtime, store::Store& store, registry::Registry& registry,
                      std::function<void()> on_change)
@@ -158,7 +167,11 @@ void Overrides::read_record() {
     fingerprints_[{entry.kind(), entry.target()}] = entry.fingerprint();
   }
   for (const auto& [id, creator] : registry_.get_direct_overrides().get_creators_by_id()) {
-    fingerprints_[{wire::OVERRIDE_CREATOR_BLACK, std::to_string(to_integer(creator))}] += id;
+    // A relay that had no record yet may have accepted one for another cell's creator.
+    if (const ShardTable* table = registry_.find_shard_table();
+        table == nullptr || table->is_held(get_shard(creator))) {
+      fingerprints_[{wire::OVERRIDE_CREATOR_BLACK, std::to_string(to_integer(creator))}] += id;
+    }
     direct_report_count_ += direct_creators_by_id_.contains(id) ? 0 : 1;
   }
   direct_creators_by_id_ = registry_.get_direct_overrides().get_creators_by_id();
@@ -247,6 +260,11 @@ std::optional<Overrides::Outcome> Overrides::try_change(const PendingChange& pen
   if (change.expected_version && (change.expected_version != version_ || has_other_changes)) {
     return Outcome::kConflict;
   }
+  if (const std::optional<ShardId> shard = find_override_shard(change.entry.first, change.entry.second);
+      shard &&
+      (registry_.find_shard_table() == nullptr || !registry_.find_shard_table()->is_served(*shard))) {
+    return Outcome::kUnavailable;
+  }
   // A repetition is written without an effect, so that it is acknowledged but cannot reverse a removal.
   if (pending.is_repetition ||
       (change.direct_id && std::ranges::count(stored_list_.request_hashes(),
@@ -271,6 +289,10 @@ wire::OverrideList Overrides::make_list(const std::set<Entry>& entries,
                                         const std::vector<PendingChange>& changes) const {
   wire::OverrideList list = stored_list_;
   list.clear_entries();
+  if (const ShardTable* table = registry_.find_shard_table();
+      table != nullptr && table->get_owner(ShardId{}).epoch == kUnassignedEpoch) {
+    list.set_shard_table(table->serialize());  // Without it, a first write would claim every shard.
+  }
   for (const auto& [id, creator] : registry_.get_direct_overrides().get_creators_by_id()) {
     append_value(*list.mutable_merged_ids(), id);
     append_value(*list.mutable_request_hashes(),

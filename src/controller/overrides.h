@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "controller/override_request_archive.h"
+#include "foundation/base/shard.h"
 #include "protocol/face_request.h"
 #include "protocol/overrides.pb.h"
 #include "protocol/runtime.h"
@@ -18,6 +19,9 @@ class Registry;
 }
 
 namespace privacy_relay::controller {
+
+// Returns nullopt for the override of a node, which stays in its cell.
+[[nodiscard]] std::optional<ShardId> find_override_shard(wire::OverrideKind kind, const std::string& target);
 
 // Administrators' decisions. They are one record of the registry, so a change is acknowledged like a face
 // write: once it is committed, and every relay has applied it or has lost its lease.

@@ -27,7 +27,8 @@ def test_every_operation_follows_the_specification(cluster):
     for method, path in OPERATIONS:
         is_face = path == "/v1/faces/{creator}"
         token = cluster.issue_token("face", 7) if is_face else cluster.issue_token("admin")
-        body = {("PUT", "/v1/faces/{creator}"): b"f" * 16, ("POST", "/v1/faces/import"): {"faces": []}}.get(
+        body = {("PUT", "/v1/faces/{creator}"): b"f" * 16, ("POST", "/v1/faces/import"): {"faces": []},
+                ("POST", "/v1/shards/hints"): {"owners": [0] * 1024, "epochs": [0] * 1024}}.get(
             (method, path))
         response = leader.send_request(method, get_example_path(path), body, token=token)
         if "428" in SPECIFICATION["paths"][path][method.lower()]["responses"]:

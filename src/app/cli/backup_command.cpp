@@ -6,6 +6,8 @@
 
 #include "app/cli/command.h"
 #include "app/node/node_flags.h"
+#include "client/api/admin_client.h"
+#include "client/api/shard_client.h"
 #include "controller/backup/revision_marker.h"
 #include "controller/backup/store_restore.h"
 #include "foundation/http/http_client.h"
@@ -21,6 +23,7 @@ namespace fs = std::filesystem;
 constexpr Duration kStoreTimeout = 30s;
 constexpr Duration kRetryDelay = 100ms;
 constexpr Duration kProbeTimeout = 2s;
+constexpr Duration kCellTimeout = 10s;
 
 struct BackupFlags {
   fs::path config_path;
@@ -79,9 +82,9 @@ std::vector<wire::LogPosition> list_known_positions(const Config& config) {
   std::vector<wire::LogPosition> positions;
   for (std::size_t index = 0; index < config.controllers.size(); ++index) {
     if (access(config.state_directory.c_str(), R_OK) == 0) {
-      positions.push_back(
-          backup::RevisionMarker(config.state_directory / backup::get_change_record_name(face_key, index))
-              .get_position());
+      positions.push_back(backup::RevisionMarker(config.state_directory /
+                                                 backup::get_change_record_name(face_key, config.cell, index))
+                              .get_position());
     }
     const std::string& address = config.controllers[index].http_address;
     const HttpResult result = client.send(
@@ -129,13 +132,33 @@ backup::RecordPaths find_change_records(const Config& config, std::vector<fs::pa
   backup::RecordPaths paths(config.controllers.size());
   for (std::size_t index = 0; index < paths.size(); ++index) {
     for (const fs::path& directory : directories) {
-      if (const fs::path path = directory / backup::get_change_record_name(face_key, index);
+      if (const fs::path path = directory / backup::get_change_record_name(face_key, config.cell, index);
           fs::exists(path)) {
         paths[index].push_back(path);
       }
     }
   }
   return paths;
+}
+
+std::function<std::vector<ShardTable>()> create_table_fetcher(const Config& config) {
+  if (config.other_cells.empty()) {
+    return nullptr;
+  }
+  return [&config] {
+    ShardClient client(config, get_admin_token({}, config), kCellTimeout);
+    std::vector<ShardTable> tables;
+    try {
+      for (const CellConfig& cell : config.other_cells) {
+        tables.push_back(client.fetch_table(cell.id));
+      }
+    } catch (const std::runtime_error& error) {
+      throw std::runtime_error(
+          fmt::format("without complete change records, every other cell must say which shards it has; {}",
+                      error.what()));
+    }
+    return tables;
+  };
 }
 
 void run_restore(const BackupFlags& flags) {
@@ -146,7 +169,9 @@ void run_restore(const BackupFlags& flags) {
       backup::restore_store(session.get_executor(), session.get_cipher(),
                             {.backup_path = flags.backup_path,
                              .record_paths = find_change_records(config, flags.record_directories),
-                             .accepts_incomplete_record = flags.accepts_incomplete_record});
+                             .accepts_incomplete_record = flags.accepts_incomplete_record,
+                             .cell = config.cell,
+                             .fetch_other_tables = create_table_fetcher(config)});
   const auto format_ids = [](const std::vector<std::uint64_t>& ids) {
     std::vector<std::string> texts(ids.size());
     std::ranges::transform(ids, texts.begin(), [](std::uint64_t id) { return std::to_string(id); });

@@ -9,6 +9,7 @@
 #include "controller/api/backend/backend_api.h"
 #include "controller/api/overview/overview_service.h"
 #include "controller/api/page/status_page.h"
+#include "controller/api/shard_routes.h"
 #include "controller/backup/change_recorder.h"
 #include "controller/controller.h"
 #include "controller/frontend/frontend_threads.h"
@@ -52,7 +53,7 @@ void run_controller(const ControllerFlags& flags) {
   const std::unique_ptr<store::Store> store = store::create_etcd_store(loop, config, node.get_metrics());
   const std::string face_key = load_face_key(config.key_directory);
   backup::ChangeRecorder change_recorder(
-      loop, config.state_directory / backup::get_change_record_name(face_key, flags.index),
+      loop, config.state_directory / backup::get_change_record_name(face_key, config.cell, flags.index),
       node.get_metrics());
   const std::optional<LockFile> lock =
       try_acquire_lock_file(config.state_directory / fmt::format("controller-{}.lock", flags.index));
@@ -76,6 +77,7 @@ void run_controller(const ControllerFlags& flags) {
         {controller.get_registry().get_status().revision, controller.get_status().term});
   });
   controller::add_admin_routes(node.get_http_server(), controller, authority);
+  controller::add_shard_routes(node.get_http_server(), controller, authority);
   controller::overview::OverviewService overview_service(loop, node.get_http_server(), controller, *store,
                                                          config, flags.index, authority, node.get_metrics());
   // A group renews the last lease for max_outage, and its own last grant is shorter than a lease.

@@ -58,6 +58,7 @@ class RelayThread {
                                 .masking_policy = config.video.policy,
                                 .config = config.relay};
     options.http_address = flags.get_advertised_http_address();
+    options.cell = config.cell;
     options.endpoint.set_address(offset_port(flags.get_advertised_address(), loop_index));
     options.endpoint.set_node_name(flags.name);
     options.endpoint.set_failure_domain(flags.failure_domain);

@@ -76,10 +76,11 @@ void DirectOverrideSender::add_link(const std::string& address) {
 
 void DirectOverrideSender::apply_status(const wire::DirectOverrideStatus& status) {
   storage_states_[status.identity()] = status.storage();
-  rosters_.resize(std::max<std::size_t>(rosters_.size(), status.rosters_size()));
+  std::vector<Roster>& rosters = rosters_[status.cell_id()];
+  rosters.resize(std::max<std::size_t>(rosters.size(), status.rosters_size()));
   for (int index = 0; index < status.rosters_size(); ++index) {
     const wire::KnownRoster& known = status.rosters(index);
-    Roster& roster = rosters_[index];
+    Roster& roster = rosters[index];
     if (known.version() > roster.version || (known.version() == roster.version && roster.relays.empty())) {
       roster.version = known.version();
       roster.relays = {known.relays().begin(), known.relays().end()};
@@ -100,7 +101,9 @@ bool DirectOverrideSender::Roster::is_confirmed() const {
 }
 
 bool DirectOverrideSender::is_complete() const {
-  return std::ranges::count_if(rosters_, &Roster::is_confirmed) > std::ssize(rosters_) / 2;
+  return std::ranges::any_of(rosters_, [](const auto& cell) {
+    return std::ranges::count_if(cell.second, &Roster::is_confirmed) > std::ssize(cell.second) / 2;
+  });
 }
 
 std::string DirectOverrideSender::describe_failure(const std::string& identity) const {
@@ -122,7 +125,11 @@ std::string DirectOverrideSender::describe_failure(const std::string& identity) 
 
 std::string DirectOverrideSender::describe_failures() const {
   std::map<std::string, std::string> failures;  // By address.
-  for (const Roster& roster : rosters_) {
+  std::vector<Roster> rosters;
+  for (const auto& [cell_id, cell_rosters] : rosters_) {
+    rosters.insert(rosters.end(), cell_rosters.begin(), cell_rosters.end());
+  }
+  for (const Roster& roster : rosters) {
     for (const std::string& identity : roster.relays) {
       if (!roster.confirmed_relays.contains(identity)) {
         failures[get_relay_address(identity)] = describe_failure(identity);

@@ -19,8 +19,9 @@ class DirectOverrideSender {
                        wire::DirectOverride request);
   ~DirectOverrideSender();
 
-  // True once a majority of the controllers' rosters are confirmed, so no relay without the override can have
-  // a majority of leases. A relay that does not answer may be running behind a partition.
+  // True once a majority of one cell's rosters are confirmed, so no relay without the override can have
+  // a majority of leases. Only relays whose cell serves the creator confirm. A relay that does not answer may
+  // be running behind a partition.
   [[nodiscard]] bool is_complete() const;
   [[nodiscard]] std::size_t count_confirmations() const { return storage_states_.size(); }
   // Names what is_complete() waits for, one line for each relay.
@@ -45,7 +46,7 @@ class DirectOverrideSender {
   wire::DirectOverride request_;
   std::map<std::string, std::unique_ptr<Link>> links_;                         // By address.
   std::map<std::string, wire::DirectOverrideStatus::Storage> storage_states_;  // By identity.
-  std::vector<Roster> rosters_;                                                // By controller index.
+  std::map<std::uint32_t, std::vector<Roster>> rosters_;  // By cell and controller index.
 };
 
 }  // namespace privacy_relay

@@ -40,9 +40,10 @@ std::uint64_t compute_checksum(const RecordSummary& summary) {
 
 }  // namespace
 
-std::string get_change_record_name(std::string_view face_key, std::size_t controller_index) {
+std::string get_change_record_name(std::string_view face_key, CellId cell, std::size_t controller_index) {
   // The prefix separates this hash from the AES key, which is the hash of `face_key` alone.
-  const std::string text = fmt::format("change record {}", face_key);
+  const std::string text =
+      fmt::format("change record {}{}", face_key, cell == CellId{} ? "" : get_cell_name(cell));
   std::array<unsigned char, SHA256_DIGEST_LENGTH> hash{};
   SHA256(to_bytes(text).data(), text.size(), hash.data());
   return fmt::format("changes-{:02x}-{}.sqlite", fmt::join(std::span(hash).first(kFingerprintBytes), ""),

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "controller/registry/store_history.h"
+#include "foundation/base/shard.h"
 #include "foundation/database/database.h"
 
 namespace privacy_relay::backup {
@@ -41,8 +42,10 @@ struct RecordSummary {
   wire::RecordedState state;
 };
 
-// The name starts with a fingerprint of `face_key`, so that no restore applies another cluster's record.
-[[nodiscard]] std::string get_change_record_name(std::string_view face_key, std::size_t controller_index);
+// The name starts with a fingerprint of `face_key` and `cell`, so that no restore applies another cluster's
+// record.
+[[nodiscard]] std::string get_change_record_name(std::string_view face_key, CellId cell,
+                                                 std::size_t controller_index);
 
 // Methods throw std::runtime_error after an I/O error; a further write then needs a new object.
 class ChangeRecord {

@@ -12,6 +12,7 @@
 #include "controller/registry/store_format.h"
 #include "foundation/database/database.h"
 #include "foundation/process/system_call.h"
+#include "protocol/direct_overrides.h"
 #include "protocol/stream_record.h"
 
 namespace privacy_relay::backup {
@@ -190,7 +191,10 @@ BackupSummary verify_backup(registry::RecordCipher& cipher, const std::filesyste
   read_backup(path, [&](const std::vector<store::StoreTransaction::Put>& entries) {
     for (const store::StoreTransaction::Put& entry : entries) {
       if (entry.key.starts_with(kRecordPrefix)) {
-        static_cast<void>(decode_face_record(cipher, entry.key, entry.value));
+        wire::FaceRecord record = decode_face_record(cipher, entry.key, entry.value);
+        if (CreatorId{record.creator_id()} == kOverridesRecordId) {
+          summary.overrides = std::move(record);
+        }
         ++summary.record_count;
       } else if (entry.key == registry::get_head_key() ||
                  std::ranges::any_of(kCopiedPrefixes, [&](std::string_view prefix) {

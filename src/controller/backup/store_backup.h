@@ -18,6 +18,7 @@ using TransactionExecutor = std::function<store::StoreResult(const store::StoreT
 struct BackupSummary {
   registry::StoreHistory history;  // The backup has every write up to its head, and possibly later ones.
   std::uint64_t record_count = 0;
+  wire::FaceRecord overrides;
 };
 
 // Replaces `path` once the copy is complete. Faces stay encrypted. Refuses a store that lacks one of

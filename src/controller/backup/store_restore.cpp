@@ -9,8 +9,10 @@
 
 #include "controller/backup/person_digests.h"
 #include "controller/backup/revision_marker.h"
+#include "controller/backup/shard_recovery.h"
 #include "controller/leases/stored_groups.h"
 #include "controller/records.pb.h"
+#include "controller/registry/shard_ownership.h"
 #include "controller/registry/store_format.h"
 #include "protocol/direct_overrides.h"
 #include "protocol/stream_record.h"
@@ -49,6 +51,7 @@ class Restore {
   RestoreSummary run() {
     read_content();
     read_records();
+    select_shards();
     skip_earlier_restore();
     raise_term(changes_.progress.term);
     if (needs_load_) {
@@ -58,6 +61,7 @@ class Restore {
     summary_.new_revision =
         (std::max(get_known_revision() / kRevisionsPerSecond + 1, unix_seconds) + 1) * kRevisionsPerSecond;
     replay_writes();
+    write_shards();
     mark_backup();
     finish_restore();
     return summary_;
@@ -69,6 +73,12 @@ class Restore {
     return result.ranges[0].empty() ? store::StoreEntry{key} : result.ranges[0].front();
   }
 
+  wire::FaceRecord read_overrides() {
+    const store::StoreEntry entry = read_entry(registry::get_record_key(kOverridesRecordId));
+    return entry.modification_revision == 0 ? wire::FaceRecord()
+                                            : decode_face_record(cipher_, entry.key, entry.value);
+  }
+
   [[nodiscard]] std::uint64_t get_known_revision() const {
     return std::max(content_.head.revision(), changes_.progress.revision);
   }
@@ -77,6 +87,7 @@ class Restore {
     const bool is_loading = head_.value.starts_with(kLoadMarker);
     if (!is_loading) {
       content_ = read_store_history(execute_, cipher_);
+      content_overrides_ = read_overrides();
       repeated_restore_ = find_unused_restore();
     } else if (options_.backup_path.empty()) {
       throw std::runtime_error("the load of a backup was interrupted; repeat it with --input");
@@ -84,11 +95,13 @@ class Restore {
     if (options_.backup_path.empty()) {
       return;
     }
-    registry::StoreHistory backup = verify_backup(cipher_, options_.backup_path).history;
+    BackupSummary backup = verify_backup(cipher_, options_.backup_path);
     needs_load_ = is_loading || head_.modification_revision == 0;
     if (needs_load_) {
-      content_ = std::move(backup);
-    } else if (!repeated_restore_ || repeated_restore_->restored_revision() != backup.head.revision()) {
+      content_ = std::move(backup.history);
+      content_overrides_ = std::move(backup.overrides);
+    } else if (!repeated_restore_ ||
+               repeated_restore_->restored_revision() != backup.history.head.revision()) {
       throw std::runtime_error(
           "the store already has a registry; start its members with empty data directories");
     }
@@ -135,6 +148,52 @@ class Restore {
           ", so a deleted face could return; add the other controllers' state directories "
           "with --record, or pass --accept-incomplete-record");
     }
+  }
+
+  [[nodiscard]] ShardTable decode_table(const std::string& overrides, bool is_single_cell,
+                                        std::string_view origin) const {
+    std::optional<ShardTable> table = registry::decode_shard_table(overrides, options_.cell, is_single_cell);
+    if (!table) {
+      throw std::runtime_error(fmt::format("{} has a malformed record of the overrides and shards", origin));
+    }
+    if (table->get_cell() != options_.cell) {
+      throw std::runtime_error(fmt::format("{} belongs to cell {}, expected cell {}", origin,
+                                           to_integer(table->get_cell()), to_integer(options_.cell)));
+    }
+    return std::move(*table);
+  }
+
+  void select_shards() {
+    const bool is_single_cell = !options_.fetch_other_tables || content_.head.revision() > 0 ||
+                                (options_.cell == CellId{} && get_known_revision() > 0);
+    shards_ = decode_table(content_overrides_.reference(), is_single_cell,
+                           needs_load_ ? "the backup" : "the store");
+    if (const auto write = changes_.newest_writes.find(to_integer(kOverridesRecordId));
+        write != changes_.newest_writes.end() && !includes_write(content_overrides_, write->second)) {
+      shards_ = decode_table(write->second.content, true, "a change record");
+    }
+    if (!summary_.incompleteness.empty() && options_.fetch_other_tables) {
+      const std::string recorded_shards = shards_.serialize();
+      reconcile_shards(shards_, options_.fetch_other_tables());
+      has_unrecorded_shards_ = shards_.serialize() != recorded_shards;
+    }
+  }
+
+  void write_shards() {
+    wire::FaceRecord record = read_overrides();
+    wire::OverrideList list;
+    list.ParseFromString(record.version() > 0 ? record.reference()
+                                              : read_entry(registry::get_initial_overrides_key()).value);
+    if (shards_.serialize() == (list.shard_table().empty() ? ShardTable::create_for_single_cell().serialize()
+                                                           : list.shard_table())) {
+      return;
+    }
+    list.set_shard_table(shards_.serialize());
+    record.set_creator_id(to_integer(kOverridesRecordId));
+    record.set_version(summary_.new_revision);
+    record.set_reference(list.SerializeAsString());
+    const std::string key = registry::get_record_key(kOverridesRecordId);
+    write_entries({{key, cipher_.encrypt_value(key, record.SerializeAsString())}});
   }
 
   // Without complete records, only the markers in the backup's directory record the earlier restores.
@@ -209,7 +268,9 @@ class Restore {
     std::vector<const RecordedWrite*> writes;
     writes.reserve(changes_.newest_writes.size());
     for (const auto& [creator_id, write] : changes_.newest_writes) {
-      writes.push_back(&write);
+      if (CreatorId{creator_id} == kOverridesRecordId || shards_.is_held(get_shard(CreatorId{creator_id}))) {
+        writes.push_back(&write);
+      }
     }
     for (std::size_t index = 0; index < writes.size(); index += kCreatorsPerTransaction) {
       replay_batch(
@@ -230,9 +291,8 @@ class Restore {
       const std::vector<store::StoreEntry>& entries = stored.ranges[index];
       const wire::FaceRecord old_record =
           entries.empty() ? wire::FaceRecord() : decode_face_record(cipher_, key, entries[0].value);
-      if (old_record.version() >= write.version && !old_record.reference().empty() &&
-          !changes_.has_diverged && !is_from_earlier_attempt(old_record)) {
-        continue;  // The backup was still being copied when this write was committed.
+      if (includes_write(old_record, write)) {
+        continue;
       }
       const bool has_overrides = CreatorId{write.creator_id} == kOverridesRecordId;
       // With an incomplete record, a later write may have revoked any of them.
@@ -261,6 +321,12 @@ class Restore {
       puts.push_back({key, cipher_.encrypt_value(key, record.SerializeAsString())});
     }
     write_entries(std::move(puts));
+  }
+
+  // True if the backup was still being copied when `write` was committed.
+  [[nodiscard]] bool includes_write(const wire::FaceRecord& record, const RecordedWrite& write) const {
+    return record.version() >= write.version && !record.reference().empty() && !changes_.has_diverged &&
+           !is_from_earlier_attempt(record);
   }
 
   // That attempt may have had fewer change records.
@@ -309,8 +375,10 @@ class Restore {
     wire::RestoreList restores = content_.restores;
     wire::RestoreList::Restore& restore = *restores.add_restores();
     restore.set_restored_revision(summary_.restored_revision);
-    // Records cannot reproduce a merge of two histories, so no later restore may skip to its revision.
-    restore.set_branch_revision(changes_.has_diverged ? summary_.new_revision : get_known_revision());
+    // Records cannot reproduce a merge of two histories or tables, so no later restore may skip to its
+    // revision.
+    restore.set_branch_revision(changes_.has_diverged || has_unrecorded_shards_ ? summary_.new_revision
+                                                                                : get_known_revision());
     restore.set_new_revision(summary_.new_revision);
     restore.set_time_ms(options_.time.time_since_epoch() / 1ms);
     restore.set_first_stream_id(summary_.new_term << kTermShift);
@@ -334,6 +402,9 @@ class Restore {
   store::StoreEntry head_;
   std::uint64_t history_id_ = generate_history_id();
   registry::StoreHistory content_;  // Of the backup if needs_load_, and otherwise of the store.
+  wire::FaceRecord content_overrides_;
+  ShardTable shards_{options_.cell};
+  bool has_unrecorded_shards_ = false;  // Other cells have corrected shards_.
   bool needs_load_ = false;
   std::optional<wire::RestoreList::Restore> repeated_restore_;
   RecordedChanges changes_;

@@ -4,6 +4,7 @@
 
 #include "controller/backup/recorded_changes.h"
 #include "controller/backup/store_backup.h"
+#include "protocol/shard_table.h"
 
 namespace privacy_relay::backup {
 
@@ -13,6 +14,9 @@ struct RestoreOptions {
   RecordPaths record_paths;
   bool accepts_incomplete_record = false;
   std::chrono::system_clock::time_point time = std::chrono::system_clock::now();
+  CellId cell{};
+  // Null in a deployment of one cell. It is called if the change records are incomplete, and may throw.
+  std::function<std::vector<ShardTable>()> fetch_other_tables;
 };
 
 struct RestoreSummary {

@@ -51,6 +51,7 @@ class Registry::Implementation : public ControllerLinks::Observer {
         step_timer_(runtime.create_timer([this] { run_step(); })),
         cache_(options.max_idle_cache_bytes,
                [this](const wire::FaceRecord& record) { publish_record(record); }),
+        shards_(cache_, options.cell, options.has_other_cells),
         groups_(
             runtime, store, options, direct_overrides_,
             [this](const auto& list) { add_direct_overrides(list); }, metrics),
@@ -76,7 +77,7 @@ class Registry::Implementation : public ControllerLinks::Observer {
                             groups_.set_store_verified(is_member);
                           }),
         quorum_(controller_count_),
-        requests_(runtime, cache_, log_, quorum_, options.lease,
+        requests_(runtime, cache_, log_, quorum_, shards_, options.lease,
                   {.on_ready = [this] { schedule_step(); },
                    .forward_write = [this](const FaceWrite& write) { return forward_write(write); },
                    .get_alarm = [this]() -> const std::string& { return get_alarm(); }},
@@ -147,6 +148,9 @@ class Registry::Implementation : public ControllerLinks::Observer {
 
   // Why this process must not act as the controller with its index.
   [[nodiscard]] const std::string& get_refusal() const {
+    if (!shards_.get_refusal().empty()) {
+      return shards_.get_refusal();
+    }
     return groups_.get_refusal().empty() ? membership_guard_.get_refusal() : groups_.get_refusal();
   }
 
@@ -328,6 +332,7 @@ class Registry::Implementation : public ControllerLinks::Observer {
 
   void publish_record(const wire::FaceRecord& record) {
     leases_.publish_record(record);
+    shards_.apply_record(record);
     // A record that is only loaded is older than the log's position, except for the latest write.
     const bool is_deletion = record.reference().empty() && record.version() != 0 &&
                              record.version() == cache_.get_revision() &&
@@ -495,6 +500,7 @@ class Registry::Implementation : public ControllerLinks::Observer {
   std::unique_ptr<Timer> step_timer_;
   bool is_step_scheduled_ = false;
   RecordCache cache_;
+  ShardOwnership shards_;
   DirectOverrides direct_overrides_;
   TimePoint relay_message_time_ = TimePoint::min();  // The last arrival from an admitted relay.
   LeaseGroups groups_;
@@ -647,10 +653,20 @@ bool Registry::has_local_alarm() const {
          });
 }
 
-// NOLINTNEXTLINE(readability-convert-member-functions-to-static)
+CellId Registry::get_cell() const {
+  return implementation_->shards_.get_cell();
+}
+
+const ShardTable* Registry::find_shard_table() const {
+  return implementation_->shards_.find_table();
+}
+
 const ShardMap* Registry::find_shard_map() const {
-  static const ShardMap kInitialMap;
-  return &kInitialMap;
+  return implementation_->shards_.find_map();
+}
+
+std::optional<std::string> Registry::find_shard_denial(CreatorId creator) const {
+  return implementation_->shards_.find_denial(creator);
 }
 
 std::uint64_t Registry::get_revision() const {

@@ -12,7 +12,7 @@
 #include "protocol/face_request.h"
 #include "protocol/registry.pb.h"
 #include "protocol/runtime.h"
-#include "protocol/shard_map.h"
+#include "protocol/shard_table.h"
 #include "store/client/store.h"
 
 namespace privacy_relay::registry {
@@ -38,6 +38,7 @@ struct RegistryOptions {
   std::uint64_t recorded_term = 0;       // See RegistryHello.
   EventEncoder encode_events = nullptr;  // If set, each batch commits its events under get_outbox_key().
   CellId cell{};
+  bool has_other_cells = false;  // See decode_shard_table().
 };
 
 struct RegistryStatus {
@@ -121,8 +122,12 @@ class Registry {
   void set_lease_request_observer(std::function<void(const wire::LeaseRequest&)> on_request);
   // True if this controller has an alarm while another one confirms writes.
   [[nodiscard]] bool has_local_alarm() const;
-  // Null until it has been read from the store.
+  [[nodiscard]] CellId get_cell() const;
+  // These two are null until they have been read from the store, and may lack recent changes.
+  [[nodiscard]] const ShardTable* find_shard_table() const;
   [[nodiscard]] const ShardMap* find_shard_map() const;
+  // Returns why requests for the creator are refused, if the table is known and says so.
+  [[nodiscard]] std::optional<std::string> find_shard_denial(CreatorId creator) const;
   [[nodiscard]] std::uint64_t get_revision() const;
   [[nodiscard]] RegistryStatus get_status() const;
 

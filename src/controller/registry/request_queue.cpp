@@ -73,12 +73,13 @@ FaceResult make_unavailable_result(std::string error) {
 }  // namespace
 
 RequestQueue::RequestQueue(Runtime& runtime, RecordCache& cache, ChangeLog& log,
-                           const ConfirmationQuorum& quorum, Duration lease, Callbacks callbacks,
-                           const Metrics& metrics)
+                           const ConfirmationQuorum& quorum, const ShardOwnership& shards, Duration lease,
+                           Callbacks callbacks, const Metrics& metrics)
     : runtime_(runtime),
       cache_(cache),
       log_(log),
       quorum_(quorum),
+      shards_(shards),
       lease_(lease),
       callbacks_(std::move(callbacks)),
       write_histogram_(metrics.add_histogram("registry_write_seconds", "Time until a write is acknowledged.",
@@ -164,13 +165,24 @@ std::optional<FaceResult> RequestQueue::advance_request(Request& request, Batch&
     request.restart_allowance = lease_;
   }
   if (age > (is_load(request.kind) ? kLoadTimeout : kStoreTimeout) + request.restart_allowance) {
-    if (log_.get_unreadable_creators().contains(request.write.creator)) {
-      return make_unavailable_result(describe_unreadable_record(request.write.creator));
+    for (const CreatorId record_id : {request.write.creator, kOverridesRecordId}) {
+      if (log_.get_unreadable_creators().contains(record_id)) {
+        return make_unavailable_result(describe_unreadable_record(record_id));
+      }
     }
     const bool lacks_majority = is_blocked || (log_.is_ready() && !quorum_.has_majority_positions());
     return make_unavailable_result(fmt::format("{} did not respond within {} ms",
                                                lacks_majority ? "a majority of controllers" : "the store",
                                                age / 1ms));
+  }
+  // A batch commits only at the revision of the cache, so the store agrees with this check.
+  if (request.write.creator != kOverridesRecordId) {
+    if (!shards_.is_current()) {
+      return std::nullopt;
+    }
+    if (std::optional<std::string> denial = shards_.find_denial(request.write.creator)) {
+      return make_unavailable_result(std::move(*denial));
+    }
   }
   // A storm has hundreds of these waiting in each step.
   const bool awaits_only_cache =
@@ -207,6 +219,9 @@ std::optional<FaceResult> RequestQueue::advance_write(Request& request, Batch& b
   }
   const FaceVersion version{record->version()};
   if (version == request.write.expected_version) {
+    if (creator == kOverridesRecordId && !shards_.permits_overrides(request.write.reference)) {
+      return make_unavailable_result("the cell's shards have changed during the write");
+    }
     if (!await_forwarded_write(request)) {
       add_to_batch(request, record, batch);
     }

@@ -7,6 +7,7 @@
 
 #include "controller/leases/confirmation_quorum.h"
 #include "controller/registry/change_log.h"
+#include "controller/registry/shard_ownership.h"
 #include "foundation/base/metrics.h"
 #include "protocol/face_request.h"
 
@@ -38,7 +39,7 @@ class RequestQueue {
   };
 
   RequestQueue(Runtime& runtime, RecordCache& cache, ChangeLog& log, const ConfirmationQuorum& quorum,
-               Duration lease, Callbacks callbacks, const Metrics& metrics);
+               const ShardOwnership& shards, Duration lease, Callbacks callbacks, const Metrics& metrics);
 
   // Only write.creator is used for reads and loads.
   void add_request(Kind kind, FaceWrite write, FaceResultCallback on_result);
@@ -86,6 +87,7 @@ class RequestQueue {
   RecordCache& cache_;
   ChangeLog& log_;
   const ConfirmationQuorum& quorum_;
+  const ShardOwnership& shards_;
   Duration lease_;
   Callbacks callbacks_;
   std::vector<prometheus::Counter*> write_counters_;  // Indexed by FaceStatus.

@@ -29,6 +29,7 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
       : runtime_(runtime),
         links_(links),
         endpoint_(options.endpoint),
+        cell_(options.cell),
         disk_id_(options.state_file->get_initial_state().disk_id()),
         previous_identities_(options.state_file->get_initial_state().previous_identities()),
         quorum_gauge_(metrics.add_gauge("face_quorum_lease", "1 while the relay has a majority of leases.")),
@@ -151,6 +152,7 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
   [[nodiscard]] wire::DirectOverrideStatus describe_relay() const {
     wire::DirectOverrideStatus status;
     status.set_identity(format_relay_identity(disk_id_, endpoint_.address()));
+    status.set_cell_id(to_integer(cell_));
     rosters_.fill_status(status, runtime_.now());
     return status;
   }
@@ -257,6 +259,7 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
   Runtime& runtime_;
   ControllerLinks& links_;
   wire::RelayEndpoint endpoint_;
+  CellId cell_;
   std::uint64_t disk_id_;
   google::protobuf::RepeatedPtrField<std::string> previous_identities_;
   prometheus::Gauge& quorum_gauge_;

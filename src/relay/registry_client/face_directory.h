@@ -54,6 +54,7 @@ class FaceDirectory {
 struct FaceDirectoryOptions {
   wire::RelayEndpoint endpoint;
   std::shared_ptr<RelayStateFile> state_file;
+  CellId cell{};
 };
 
 // Registers itself with `links` and `relay_links`.

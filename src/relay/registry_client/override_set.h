@@ -2,12 +2,13 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <bitset>
 #include <functional>
 #include <string>
 #include <utility>
 #include <vector>
 
-#include "foundation/base/types.h"
+#include "foundation/base/shard.h"
 
 namespace privacy_relay {
 
@@ -19,12 +20,16 @@ class OverrideSet {
     absl::flat_hash_set<CreatorId> black_creators;
     absl::flat_hash_set<std::string> excluded_workers;  // Quarantined or drained, by worker name.
     absl::flat_hash_set<std::string> drained_relays;    // By node name.
+    std::bitset<kShardCount> foreign_shards;            // The cell does not serve them.
 
     bool operator==(const Entries&) const = default;
   };
 
   [[nodiscard]] bool is_forced_black(CreatorId creator) const {
     return entries_.black_creators.contains(creator);
+  }
+  [[nodiscard]] bool is_foreign(CreatorId creator) const {
+    return entries_.foreign_shards[to_integer(get_shard(creator))];
   }
   [[nodiscard]] const absl::flat_hash_set<std::string>& get_excluded_workers() const {
     return entries_.excluded_workers;

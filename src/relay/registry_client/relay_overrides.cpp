@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "protocol/codec.h"
+#include "protocol/shard_table.h"
 
 namespace privacy_relay::directory {
 namespace {
@@ -16,6 +17,12 @@ constexpr std::size_t kMaxQueuedBytes = std::size_t{1} << 20U;
 
 OverrideSet::Entries index_entries(const wire::OverrideList& list) {
   OverrideSet::Entries entries;
+  if (!list.shard_table().empty()) {
+    const std::optional<ShardTable> table = ShardTable::parse(list.shard_table());
+    for (const ShardId shard : list_all_shards()) {
+      entries.foreign_shards[to_integer(shard)] = !table || !table->is_served(shard);
+    }
+  }
   for (const wire::OverrideList::Entry& entry : list.entries()) {
     std::uint64_t creator_id = 0;
     if (entry.kind() == wire::OVERRIDE_CREATOR_BLACK && absl::SimpleAtoi(entry.target(), &creator_id)) {
@@ -91,6 +98,10 @@ void RelayOverrides::on_message(Connection& connection, const Message& message) 
     on_closed(connection, "malformed message");
     return;
   }
+  if (overrides_.is_foreign(CreatorId{request->creator_id()})) {
+    send_error(connection, wire::UNAVAILABLE, "its cell does not serve the creator");
+    return;
+  }
   const auto& creators = direct_.get_creators_by_id();
   if (creators.size() >= kMaxDirectOverrideCount && !creators.contains(request->id())) {
     send_error(connection, wire::NO_CAPACITY,
@@ -106,6 +117,10 @@ void RelayOverrides::on_message(Connection& connection, const Message& message) 
     callbacks_.on_direct_override();
   }
   wire::DirectOverrideStatus status = callbacks_.describe_relay();
+  for (wire::KnownRoster& roster : *status.mutable_rosters()) {
+    // Without the record, the relay cannot tell whether the creator is in another cell.
+    roster.set_has_delegation(roster.has_delegation() && has_record());
+  }
   status.set_storage(store_direct_overrides());
   send_proto(connection, MessageType::kDirectOverrideStatus, status);
 }

@@ -187,8 +187,9 @@ void FramePipeline::skip_to(SequenceNumber sequence) {
 
 void FramePipeline::apply_overrides() {
   is_forced_black_ = context_.faces.get_overrides().is_forced_black(creator_);
-  if (is_forced_black_) {
-    window_.discard_output(BlackReason::kForced);
+  permit_.set_foreign(context_.faces.get_overrides().is_foreign(creator_));
+  if (is_forced_black_ || permit_.is_foreign()) {
+    window_.discard_output(is_forced_black_ ? BlackReason::kForced : BlackReason::kNoLease);
     emit_resolved_slots(context_.runtime.now());
   }
 }

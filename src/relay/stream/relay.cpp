@@ -56,7 +56,7 @@ RelayBackend create_backend(Runtime& runtime, const RelayOptions& options,
   };
   backend.create_face_directory = [&](ControllerLinks& links, RelayLinks& relay_links) {
     return directory::create_face_directory(runtime, links, relay_links,
-                                            {options.endpoint, options.state_file}, metrics);
+                                            {options.endpoint, options.state_file, options.cell}, metrics);
   };
   return backend;
 }

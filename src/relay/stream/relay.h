@@ -32,6 +32,7 @@ struct RelayOptions {
   audit::Sink* audit_sink = nullptr;  // Optional; must outlive the relay.
   std::size_t max_connection_count =
       SIZE_MAX;  // Of authenticated clients. The runtime evicts those beyond it.
+  CellId cell{};
 };
 
 // Creates the parts of a relay that talk to workers and to the registry.

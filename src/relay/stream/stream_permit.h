@@ -19,9 +19,14 @@ class StreamPermit {
   void subscribe(directory::FaceDirectory& directory);
   void unsubscribe();
   void apply_assignment(const wire::Assignment& assignment) { awaits_record_ &= assignment.awaits_record(); }
+  // Nothing is emitted while the cell does not serve the creator's shard.
+  void set_foreign(bool is_foreign) { is_foreign_ = is_foreign; }
 
+  [[nodiscard]] bool is_foreign() const { return is_foreign_; }
   [[nodiscard]] bool has_record() const { return has_record_; }
-  [[nodiscard]] bool may_emit() const { return has_record_ && !awaits_record_ && !release_reason_; }
+  [[nodiscard]] bool may_emit() const {
+    return has_record_ && !awaits_record_ && !is_foreign_ && !release_reason_;
+  }
   // True if may_emit() is false, and can still become true.
   [[nodiscard]] bool is_pending() const { return !may_emit() && !release_reason_; }
   // Present once the record has closed the stream, which is final.
@@ -32,6 +37,7 @@ class StreamPermit {
 
   bool has_record_ = false;
   bool awaits_record_;
+  bool is_foreign_ = false;
   std::optional<wire::ReleaseReason> release_reason_;
   StreamId stream_;
   CreatorId creator_;

@@ -5,6 +5,7 @@
 
 #include "controller/backup/revision_marker.h"
 #include "controller/backup/store_restore.h"
+#include "controller/registry/shard_ownership.h"
 #include "controller/registry/store_format.h"
 #include "protocol/direct_overrides.h"
 #include "support/memory_store.h"
@@ -397,6 +398,95 @@ TEST_F(RestoreTest, RepetitionAfterTheLastWriteListsTheSameLostCreators) {
     EXPECT_THAT(restore_store(execute_, cipher_, options_).lost_creator_ids, testing::ElementsAre(1, 2));
     EXPECT_EQ(read_face(3).reference(), "face");
   }
+}
+
+class CellRestoreTest : public RestoreTest {
+ protected:
+  static constexpr std::array kCells = {CellId{0}, CellId{1}};
+
+  CellRestoreTest() {
+    options_.fetch_other_tables = [this] {
+      ++fetch_count_;
+      return std::vector{ShardTable::create_initial(kCells[1], kCells)};
+    };
+  }
+
+  static std::uint64_t find_creator(CellId cell) {
+    std::uint64_t creator_id = 0;
+    while (get_default_cell(get_shard(CreatorId{creator_id}), kCells) != cell) {
+      ++creator_id;
+    }
+    return creator_id;
+  }
+
+  void write_table(const ShardTable& table, const std::vector<int>& controllers = {0, 1, 2}) {
+    wire::OverrideList list;
+    list.set_shard_table(table.serialize());
+    write_face(kOverridesId, list.SerializeAsString(), controllers);
+  }
+
+  ShardTable read_table() {
+    return registry::decode_shard_table(read_face(kOverridesId).reference(), options_.cell, true).value();
+  }
+
+  const std::uint64_t own_creator_ = find_creator(kCells[0]);
+  const std::uint64_t foreign_creator_ = find_creator(kCells[1]);
+  int fetch_count_ = 0;
+};
+
+TEST_F(CellRestoreTest, ChangeRecordsKeepAnOldBackupFromTakingShardsBack) {
+  write_face(own_creator_, "face");
+  write_backup(execute_, cipher_, options_.backup_path);
+  write_face(own_creator_, "later face");
+  write_face(foreign_creator_, "face");
+  write_table(ShardTable::create_initial(kCells[0], kCells));
+  lose_store();
+  EXPECT_THAT(restore_store(execute_, cipher_, options_).lost_creator_ids,
+              testing::ElementsAre(own_creator_));
+  EXPECT_EQ(read_table().get_map(), ShardTable::create_initial(kCells[0], kCells).get_map());
+  EXPECT_FALSE(read_table().is_served(CreatorId{foreign_creator_}));
+  EXPECT_EQ(fetch_count_, 0);
+}
+
+TEST_F(CellRestoreTest, WithoutChangeRecordsTheOtherCellsDecideAndNoLaterRestoreForgetsThat) {
+  write_face(own_creator_, "face");
+  write_backup(execute_, cipher_, options_.backup_path);
+  lose_store();
+  const RecordPaths record_paths = std::exchange(options_.record_paths, {{}, {}, {}});
+  options_.accepts_incomplete_record = true;
+  const RestoreSummary summary = restore_store(execute_, cipher_, options_);
+  EXPECT_TRUE(read_table().is_served(CreatorId{own_creator_}));
+  EXPECT_FALSE(read_table().is_served(CreatorId{foreign_creator_}));
+
+  wire::RecordedState state;
+  *state.mutable_restores() = read_store_history(execute_, cipher_).restores;
+  for (ChangeRecord& record : records_) {
+    record.write_state(state);
+    record.append_writes({}, {.revision = summary.new_revision});
+  }
+  lose_store();
+  options_.record_paths = record_paths;
+  options_.accepts_incomplete_record = false;
+  expect_refused_restore("no change record has revision 2");
+}
+
+TEST_F(CellRestoreTest, CellThatHasLostEverythingRegainsTheShardsThatOthersName) {
+  options_ = {.record_paths = {{}, {}, {}},
+              .accepts_incomplete_record = true,
+              .fetch_other_tables = options_.fetch_other_tables};
+  restore_store(execute_, cipher_, options_);
+  EXPECT_EQ(read_table().list_shards(wire::SHARD_SERVED),
+            ShardTable::create_initial(kCells[0], kCells).list_shards(wire::SHARD_SERVED));
+}
+
+TEST_F(CellRestoreTest, BackupOrChangeRecordOfAnotherCellIsRefused) {
+  write_face(own_creator_, "face");
+  write_backup(execute_, cipher_, options_.backup_path);
+  write_table(ShardTable::create_initial(kCells[1], kCells));
+  lose_store();
+  expect_refused_restore("a change record belongs to cell 1, expected cell 0");
+  options_.cell = kCells[1];
+  expect_refused_restore("the backup belongs to cell 0, expected cell 1");
 }
 
 }  // namespace
