@@ -5,6 +5,40 @@ shares neither: it records what real clients send and receive under random fault
 
 ## The 30-minute runs
 
+### Commit 747217b9
+
+Two runs with `--extended --infrastructure --client-core-count 3`, side by side on 7 cores each of a 32-core virtual machine. Compilers and simulators saturated every core at idle
+priority, and the probes recorded about 2,000 stalls in each run. A model that wrote none of the product made each run once, and judged it without `--allow-stalls`.
+**Neither had a wrong frame, a lost write or a visible frame after `force-black`. Neither passed every check.**
+
+| Run | Seed | Faults | Output frames | Face writes | p99 delay, ms | Black under tolerated faults | Failed checks |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `checker` | 1728787368 | 1,220 | 991,710 | 21,315 | 99 | 447 of 175,883 | Five black ratios, `shed order` (4), `standby` (7), `drain-relay`, `P2 order` |
+| `witness`, opaque transform | 384487948 | 1,276 | 893,152 | 24,437 | 143 | 41 of 90,743 | Two black ratios, `shed order` (25), `standby` (1) |
+
+The causes are from `timeline.py` and the logs. None was reproduced on its own.
+
+| Run | Second | Finding | Cause |
+| --- | --- | --- | --- |
+| `checker` | 1154 to 1161, and 1385 | Five new streams were `no_lease` for 3 to 7 s, which is 367 of the 447 frames | **The product.** Three of six relays were silent just after the controllers had restarted. Most new streams waited in their admission, but these were opened at once, and then waited for the confirmation of their record. |
+| Both | 467, 1209; 148, 322, 1243, 1305, 1313, 1326 | An older stream was shed while a newer one was visible | **The product.** In the three cases that we read, several workers had failed, and the relays used different cutoffs for 1 to 2 s. At 1326, 13 frames of kept streams were black too. |
+| `witness` | 1807 | 11 frames of other streams | **The product.** A paused publisher resumed with 60 frames at once, and the relay dispatched them. |
+| `witness` | 1930 | 30 frames within 0.2 s | Probably the host: three controllers were starting on the four cores that the workers share. |
+| `checker` | 1033 to 1040 | Two new streams were black for 9 s, although their relays had verified the frames | The check. Their subscribers started as the controllers failed. |
+| `checker` | 617 | A publisher failed with "has ended" | The check. No relay had received its last 497 frames, and the subscriber got black for each. The message does not name that cause. |
+| Both | 1160, 1451; 1466 | Standbys lacked their streams | The check. Those publishers were still waiting for their grants, for 8 to 53 s. |
+| `checker` | 1401 | A drained relay verified two hedges | The check |
+
+[These four defects of the check](changed-tests-promise-check.md) are repaired. Both runs still fail on the first three rows.
+
+### What was added
+
+We listed the promises of the requirements and the manual, and compared them with the checks. Missing were the stream record (no overlap, no resumption, no silent skip), ending a stream, the list of streams, the events,
+the audit API, guests, shared connections and the hedge budget. `--backend` and `--shared-connections` add them. They are options, so that earlier seeds keep their workload. Only the C++ library has shared connections, so that option has a small
+program of its own.
+
+### Commit d843b75
+
 These runs are of commit d843b75. Each was made once with `--extended --infrastructure`, on its own 8 cores of one virtual machine with 1 to 2% of steal
 time, and judged without `--allow-stalls`. **None had a wrong frame, a lost write or a visible frame after `force-black`, but only one passed every check.**
 

@@ -25,7 +25,8 @@ from record_format import (DECLARED_FRAME_RATE, FRAME_RATE, IDENTITY_COUNT, PROB
                            create_identity, create_input_frame, create_reference_face, get_written_identity,
                            hash_frame, read_events, stand_in)
 from stall_exemptions import list_stall_intervals
-from stream_exemptions import exclude_placement_losses, exclude_relay_faults, list_stream_partitions
+from stream_exemptions import (exclude_placement_losses, exclude_relay_faults, list_assignment_outages,
+                               list_placement_losses, list_stream_partitions)
 
 MAX_P99_DELAY_SECONDS = 0.15
 # P2 needs 90% of the workers, and the pool has fewer than 20.
@@ -169,6 +170,11 @@ class Checker:
             end - start > END_STORAGE_SECONDS
             for start, end in list_gaps(outages, stream.end_time, exit_time))
 
+    def is_end_unplaced(self, stream):
+        """Whether it ended without both its relays and a controller. Its publisher must then fail."""
+        losses = list_placement_losses(self.history, stream, list_assignment_outages(self.history))
+        return has_overlap(losses, stream.end_time, stream.end_time)
+
     def check_frame_count(self, stream):
         self.counts[f"streams with {stream.disruption}" if stream.disruption else "admitted streams"] += 1
         self.counts["streams on shared connections"] += stream.admission.get("is_shared", False)
@@ -178,6 +184,8 @@ class Checker:
                 is_cut_short = True
             elif "has not stored the end" in event["log"] and not self.is_end_storable(stream, event["time"]):
                 self.counts["ends that an outage kept from being confirmed"] += 1
+            elif client == "publisher" and "has ended" in event["log"] and self.is_end_unplaced(stream):
+                self.counts["ends whose last frames no relay received"] += 1
             elif event["code"] != 0:
                 self.report_violation("P2 order", event["time"], f"{client} of stream {stream.index} exited "
                                       f"with {event['code']}: {event['log']!r}")

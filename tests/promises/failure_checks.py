@@ -7,7 +7,7 @@ from history import KILL_FAULTS, SHORTAGE_FAULTS
 from intervals import exclude_intervals, has_overlap, select_interval
 from override_checks import list_capacity_losses
 from quarantine_checks import DETECTION_SECONDS
-from stream_exemptions import exclude_relay_faults
+from stream_exemptions import exclude_relay_faults, exclude_subscription_waits
 
 MAX_BLACK_FRAMES_PER_MOVE = {"kill": 1, "pause": 10, "partition": 10, "reset": 10, "isolate_relays": 10,
                              "stall": 1}
@@ -56,7 +56,8 @@ def check_relay_faults(checker):
         moved_counts[name] += len(moved_streams)
         black_counts[name] += sum(frame.is_black and frame.stream.index in moved_streams for frame in frames)
     checker.check_black_ratio("relay drain", drain_frames)
-    checker.check_black_ratio("relay fault, other streams", unmoved_frames)
+    checker.check_black_ratio("relay fault, other streams",
+                              exclude_subscription_waits(history, unmoved_frames))
     for name, moved_count in moved_counts.items():
         checker.counts.update({f"relay {name}: moved streams": moved_count,
                                f"relay {name}: black frames": black_counts[name]})

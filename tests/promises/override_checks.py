@@ -128,8 +128,10 @@ def check_node_overrides(checker):
         frames = exclude_intervals(frames, history.list_outage_intervals("controller")
                                    if fault["role"] == "relay" else ())
         checker.counts[f"{fault['fault']}: frames"] += len(frames)
+        # A drained relay stays a stream's standby while no other can be, and then accepts its hedges.
         records = [record for frame in frames for record in frame.audit_records
-                   if record.time < fault["undo_time"] and getattr(record, fault["role"]) in fault["nodes"]]
+                   if record.time < fault["undo_time"] and getattr(record, fault["role"]) in fault["nodes"]
+                   and not (record.is_hedged and fault["role"] == "relay")]
         if records:
             is_immediate = fault["fault"] == "quarantine-worker"
             report = checker.report_violation if is_immediate else checker.report_timing_violation

@@ -21,7 +21,8 @@ def check_standby_probes(checker):
         outages = leaderless_intervals + [(fault["time"], fault["end_time"] + RELAY_RECOVERY_SECONDS)
                                           for fault in relay_faults
                                           if event["standby"] in (None, *fault["nodes"])]
-        is_live = stream and event["time"] < stream.end_time
+        # The leader also lists a grant that its publisher has not received, or has not opened.
+        is_live = stream and stream.admission["time"] < event["time"] < stream.end_time
         if is_live and not has_overlap(outages, event["start_time"], event["time"]):
             checker.counts["standby: probes"] += 1
             if not event["has_stream"]:

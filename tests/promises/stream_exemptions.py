@@ -111,8 +111,24 @@ def exclude_placement_losses(history, frames):
     return exclude_stream_intervals(frames, lambda stream: list_placement_losses(history, stream, outages))
 
 
+def list_subscription_waits(history, stream):
+    """docs/design/guarantees.md: a new subscription waits while two controllers have failed."""
+    if not stream.subscription:
+        return []
+    return [(stream.request_time, stream.subscription["time"])] * has_overlap(
+        history.list_fault_intervals("controller", 2), stream.admission["time"], stream.subscription["time"])
+
+
+def exclude_subscription_waits(history, frames):
+    return exclude_stream_intervals(frames, lambda stream: list_subscription_waits(history, stream))
+
+
 def exclude_relay_faults(history, frames):
-    """Removes the frames that a relay's fault, or a partition of their own relays, may cost."""
+    """Removes the frames that a relay's fault, or a partition of their own relays, may cost.
+
+    It also removes those from before a subscription that had to wait for the controllers.
+    """
+    frames = exclude_subscription_waits(history, frames)
     frames = exclude_intervals(frames, [(fault["time"] - 0.5, fault["end_time"] + RELAY_RECOVERY_SECONDS)
                                         for fault in history.faults["relay"]])
     frames = exclude_stream_intervals(frames, lambda stream: list_partition_exemptions(history, stream))

@@ -273,3 +273,32 @@ def test_infrastructure_fault_may_cost_no_frame(check, role, fault):
     faults = create_fault_events(role, fault, ["relay-0"], 10.5, 11)
     assert not has_failed(check, faults, create_stream())
     assert has_failed(check, faults, create_stream(1, [7]))
+
+
+@pytest.mark.parametrize("relay_indexes, outage_end_time, is_violation",
+                         [((0, 1), 20, False), ((1, 2), 20, True), ((0, 1), 6, True)])
+def test_publisher_may_fail_only_if_no_relay_could_get_its_last_frames(relay_indexes, outage_end_time,
+                                                                       is_violation):
+    events = [*create_stream(), create_placement_event(1, *relay_indexes),
+              create_event("exit", 21, stream=1, client="publisher", code=1, log="stream 1 has ended"),
+              *create_fault_events("controller", "outage", CONTROLLERS, 5, outage_end_time),
+              *create_fault_events("relay", "kill", list_names("relay", 0, 1), 11, 20)]
+    assert has_failed("P2 order", events) == is_violation
+
+
+@pytest.mark.parametrize("subscription_time, outage_time, is_violation",
+                         [(11, 10.05, False), (10.2, 10.05, True), (11, 11.1, True)])
+def test_frames_before_a_subscription_are_exempt_only_in_an_outage(subscription_time, outage_time,
+                                                                   is_violation):
+    events = [*create_stream(black_sequences=range(8)),
+              create_event("subscription", subscription_time, stream=1, log="receiving stream 1"),
+              *create_fault_events("controller", "outage", CONTROLLERS, outage_time, 20)]
+    assert has_failed("tolerated faults", events) == is_violation
+
+
+@pytest.mark.parametrize("is_hedged", [True, False])
+def test_drained_relay_may_handle_only_hedges(is_hedged):
+    record = [5, 10.6, "relay-3", "deadline", None, None, None, 0.1, "", is_hedged]
+    events = [*create_stream(), create_event("audit", 1000, stream_id=1, records=[record]),
+              *create_fault_events("relay", "drain-relay", ["relay-3"], 5, 20)]
+    assert has_failed("drain-relay", events) != is_hedged

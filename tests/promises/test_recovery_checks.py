@@ -6,7 +6,8 @@ from synthetic_record import (FRAME_COUNT, create_event, create_fault_events, cr
 
 
 @pytest.mark.parametrize("has_stream, time, fault_end_time, is_violation", [
-    (True, 12, 6, False), (False, 12, 6, True), (False, 14, 6, False), (False, 12, 11, False)])
+    (True, 12, 6, False), (False, 12, 6, True), (False, 14, 6, False), (False, 12, 11, False),
+    (False, 9.9, 6, False), (False, 10.1, 6, True)])
 def test_listed_standby_must_hold_its_live_stream(has_stream, time, fault_end_time, is_violation):
     event = create_event("standby_probe", time, start_time=time - 0.5, stream_id=1, standby="relay-1",
                          has_stream=has_stream)
