@@ -43,17 +43,27 @@ def format_scenario(options: argparse.Namespace, seed: int) -> str:
         """
 
 
-def take_core(core: int, options: argparse.Namespace, seed: str) -> None:
+def take_core(core: int, share: float, min_ms: float, max_ms: float, seconds: float, seed: str) -> None:
     os.sched_setaffinity(0, {core})
     os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
     generator = random.Random(seed)
-    mean_gap_ms = (options.min_ms + options.max_ms) / 2 * (1 - options.share) / options.share
-    end_time = time.monotonic() + NOISE_SECONDS
+    mean_gap_ms = (min_ms + max_ms) / 2 * (1 - share) / share
+    end_time = time.monotonic() + seconds
     while time.monotonic() < end_time:
         time.sleep(generator.expovariate(1 / mean_gap_ms) / 1000)
-        burst_end_time = time.monotonic() + generator.uniform(options.min_ms, options.max_ms) / 1000
+        burst_end_time = time.monotonic() + generator.uniform(min_ms, max_ms) / 1000
         while time.monotonic() < min(burst_end_time, end_time):
             pass
+
+
+def start_noise(share: float, min_ms: float, max_ms: float, seconds: float,
+                seed: str) -> list[multiprocessing.Process]:
+    processes = [multiprocessing.Process(target=take_core,
+                                         args=(core, share, min_ms, max_ms, seconds, f"{seed} {index}"))
+                 for index, core in enumerate(sorted(os.sched_getaffinity(0)))]
+    for process in processes:
+        process.start()
+    return processes
 
 
 def run_benchmark(binary: str, options: argparse.Namespace, seed: int) -> Any:
@@ -67,10 +77,7 @@ def run_benchmark(binary: str, options: argparse.Namespace, seed: int) -> Any:
             if progress is None:
                 raise SystemExit(f"{binary} bench exited before its load started")
             time.sleep(NOISE_START_SECONDS - int(progress[1]))
-            processes = [multiprocessing.Process(target=take_core, args=(core, options, f"{seed} {index}"))
-                         for index, core in enumerate(sorted(os.sched_getaffinity(0)))]
-            for process in processes:
-                process.start()
+            processes = start_noise(options.share, options.min_ms, options.max_ms, NOISE_SECONDS, str(seed))
             for process in processes:
                 process.join()
             bench.communicate()

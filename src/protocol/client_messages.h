@@ -1,6 +1,7 @@
 // Fixed-width messages between a client and a relay. client.proto has the control messages.
 #pragma once
 
+#include <bit>
 #include <cstdint>
 
 #include "foundation/base/types.h"
@@ -19,7 +20,25 @@ inline constexpr Duration kBurstAllowance = 5s;
 struct InputFrameHeader {
   SequenceNumber sequence{};
   std::uint32_t age_microseconds = 0;  // Time since the frame was published; nonzero for a resent frame.
-  Dimensions dimensions;               // Used only if no frame follows.
+  Dimensions dimensions;               // Used only if no frame follows. See also FrameStamp.
+};
+
+// With PublishOpen.has_frame_stamps, it replaces InputFrameHeader::dimensions if a frame follows.
+struct FrameStamp {
+  static constexpr std::uint32_t kCoveredFrameCount = 4;
+  static constexpr std::uint32_t kCoveredBits = (1U << kCoveredFrameCount) - 1;
+
+  [[nodiscard]] static FrameStamp decode(Dimensions field) {
+    const auto bits = std::bit_cast<std::uint32_t>(field);
+    return {bits & ~kCoveredBits, bits & kCoveredBits};
+  }
+  [[nodiscard]] Dimensions encode() const {
+    return std::bit_cast<Dimensions>((send_microseconds & ~kCoveredBits) | (covered_mask & kCoveredBits));
+  }
+
+  std::uint32_t send_microseconds = 0;  // On the clock of HedgedFrameHeader, modulo 2^32.
+  // Bit i is set if the standby has delivered frame `sequence - 1 - i` to all of its watches.
+  std::uint32_t covered_mask = 0;
 };
 
 // Every frame below `next_sequence` has been emitted.

@@ -64,8 +64,9 @@ class RelayComparator:
     def is_current_relay_suspect(self) -> bool:
         return self._excess > 0
 
-    def is_standby_better(self) -> bool:
-        return self._excess >= self._required_excess
+    def is_standby_better(self, can_cover: bool = False) -> bool:
+        """If hedges `can_cover` the late frames, waiting costs none, so a move needs more evidence."""
+        return self._excess >= self._required_excess + (2 * _MIN_EXCESS if can_cover else 0)
 
     def record_report(self) -> None:
         """Each report doubles the evidence that the next one needs."""

@@ -25,6 +25,7 @@ class RetainedFrame:
     dimensions: tuple[int, int]
     content: bytes | None  # None once the deadline has passed.
     transmission: Transmission | None = None  # Of the content, on the current connection.
+    is_covered: bool = False  # The subscribers have the standby's copy.
 
 
 class _TokenBucket:
@@ -69,7 +70,7 @@ class Hedger:
         self._unconfirmed_wins: collections.deque[tuple[int, float]] = collections.deque()
         self._deadlines: dict[int, float] = {}  # Of the unanswered hedges, by sequence number.
         self._due_time = math.inf  # Of the next hedge.
-        self._is_active = self._is_move_needed = False
+        self._is_active = self._is_last_refused = self._has_plain_watch = False
         self.is_behind = False  # A frame is overdue, so every frame is hedged without a delay.
 
     def record_acknowledgment(self, message: VerifiedAcknowledgment, now: float) -> None:
@@ -112,7 +113,15 @@ class Hedger:
             self._credit = BACKOFF.add_tokens(-_FAILURE_COST, self._credit)
         if is_won and frame:
             self._unconfirmed_wins.append((result.sequence, now))
-        self._is_move_needed = result.outcome == HEDGE_REFUSED or result.plain_watch_count > 0
+        self._is_last_refused = result.outcome == HEDGE_REFUSED
+        self._has_plain_watch = result.plain_watch_count > 0
+        if frame:
+            frame.is_covered = result.outcome == HEDGE_VERIFIED and not self._has_plain_watch
+
+    def get_covered_mask(self, sequence: int) -> int:
+        """Return the lowest four bits of the frame stamp of frame `sequence`."""
+        return sum(1 << bit for bit in range(4 if self.is_behind else 0)
+                   if (frame := self._find_frame(sequence - 1 - bit)) and frame.is_covered)
 
     def send_due_hedges(self, now: float) -> None:
         if now - self._due_time > 3 * _MIN_MARGIN:
@@ -151,9 +160,13 @@ class Hedger:
         age = now - self._frames[0].publish_time if self._frames else 0
         return 0 if self.is_behind else self._get_hedge_delay() - age
 
+    def can_cover(self, now: float) -> bool:
+        """Return whether a late frame would be hedged, and every subscriber would accept the copy."""
+        return self._is_permitted(now) and not self._has_plain_watch
+
     def is_covering(self, now: float) -> bool:
         """Return whether every subscriber should get the frames that the current relay does not deliver."""
-        return self._is_permitted(now) and not self._is_move_needed and not self._is_standby_silent(now)
+        return self.can_cover(now) and not self._is_last_refused and not self._is_standby_silent(now)
 
     def _is_standby_silent(self, now: float) -> bool:
         return self._standby.get_hedge_silence(now) >= 2 * FRAME_DEADLINE

@@ -237,7 +237,7 @@ class Publisher:
         self._link.send_message(messages.PublishOpen(
             resolve_token(self._token), self._creator_id, self.stream_id, self._epoch + 1,
             self._next_sequence - len(self._unacknowledged), stream_token=self._stream_token,
-            is_hedging=self._is_hedging))
+            is_hedging=self._is_hedging, has_frame_stamps=True))
         self._epoch += 1
         self._hedger.reset(self._epoch)
         self._uplink.reset_connection()
@@ -256,8 +256,9 @@ class Publisher:
         if age >= FRAME_DEADLINE or is_congested:
             age, content = FRAME_DEADLINE, b""
         frame.transmission = self._uplink.record_payload(len(content), now) if content else None
-        self._link.send_message(
-            messages.InputFrame(frame.sequence, math.ceil(age * 1e6), *frame.dimensions, content))
+        stamp = int(now * 1e6) & 0xffff_fff0 | self._hedger.get_covered_mask(frame.sequence)
+        fields = (stamp & 0xffff, stamp >> 16) if content else frame.dimensions
+        self._link.send_message(messages.InputFrame(frame.sequence, math.ceil(age * 1e6), *fields, content))
 
     def _release_expired_frames(self) -> None:
         expiry_time = time.monotonic() - FRAME_DEADLINE
@@ -332,7 +333,7 @@ class Publisher:
         if is_served and not is_redirected and now >= self._leave_deadline:
             self._stop_probing()
             self._standby.maintain_connection(next(iter(candidates), None), self.stream_id, now)
-            if self._comparator.is_standby_better() and not self._is_ending:
+            if self._comparator.is_standby_better(self._hedger.can_cover(now)) and not self._is_ending:
                 self._comparator.record_report()
                 if not self._slow_relay_task or self._slow_relay_task.done():
                     self._slow_relay_task = asyncio.create_task(self._report_slow_relay(self.relay_address))

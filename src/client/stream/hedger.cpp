@@ -33,7 +33,7 @@ Hedger::Hedger(Runtime& runtime, const ResendQueue& frames, const PublisherLink&
 void Hedger::reset(Epoch epoch) {
   epoch_ = epoch;
   phase_ = Phase::kInactive;
-  is_move_needed_ = false;
+  is_last_refused_ = has_plain_watch_ = false;
   unconfirmed_wins_ = {};
   deadlines_.clear();
   due_time_ = TimePoint::max();
@@ -96,7 +96,8 @@ void Hedger::record_result(const HedgeResultHeader& result, TimePoint arrival_ti
   if (is_last_won_ && is_pending) {
     unconfirmed_wins_.push_back({result.sequence, arrival_time});
   }
-  is_move_needed_ = result.outcome == HedgeOutcome::kRefused || result.plain_watch_count > 0;
+  is_last_refused_ = result.outcome == HedgeOutcome::kRefused;
+  has_plain_watch_ = result.plain_watch_count > 0;
 }
 
 void Hedger::send_due_hedges() {
@@ -171,7 +172,7 @@ bool Hedger::is_permitted(TimePoint now) {
 }
 
 bool Hedger::is_covering(TimePoint now) {
-  return is_permitted(now) && !is_move_needed_ && !is_standby_silent(now);
+  return can_cover(now) && !is_last_refused_ && !is_standby_silent(now);
 }
 
 bool Hedger::is_standby_silent(TimePoint now) const {

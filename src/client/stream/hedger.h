@@ -26,6 +26,8 @@ class Hedger {
   // Call it after each new frame, acknowledgment and result, and each change of the standby.
   void send_due_hedges();
 
+  // True if a late frame would be hedged, and every subscriber would accept the copy.
+  [[nodiscard]] bool can_cover(TimePoint now) { return is_permitted(now) && !has_plain_watch_; }
   // True if every subscriber can be expected to get the frames that the current relay does not deliver.
   [[nodiscard]] bool is_covering(TimePoint now);
   // True if the standby has just won a hedge, or the current relay has verified no frame for a while.
@@ -75,7 +77,8 @@ class Hedger {
   std::map<SequenceNumber, TimePoint> deadlines_;                     // Of the unanswered hedges.
   // By the last result.
   bool is_last_won_ = false;
-  bool is_move_needed_ = false;
+  bool is_last_refused_ = false;
+  bool has_plain_watch_ = false;
 };
 
 }  // namespace privacy_relay

@@ -169,7 +169,7 @@ class Publisher::Session : private PublisherLink::Delegate, private StreamMover:
     if (link_.is_open()) {
       mover_.record_contact();
     }
-    if (mover_.is_searching() || mover_.get_comparator().is_standby_better()) {
+    if (mover_.is_searching() || is_standby_better(runtime_.now())) {
       schedule_update();
     }
   }
@@ -195,6 +195,9 @@ class Publisher::Session : private PublisherLink::Delegate, private StreamMover:
 
   void on_hedge_result(const HedgeResultHeader& result, TimePoint arrival_time) override {
     hedger_.record_result(result, arrival_time);
+    if (result.outcome == HedgeOutcome::kVerified && result.plain_watch_count == 0) {
+      frames_.mark_covered(result.sequence);
+    }
     hedger_.send_due_hedges();
     if (!link_.is_responsive()) {
       schedule_update();
@@ -242,12 +245,17 @@ class Publisher::Session : private PublisherLink::Delegate, private StreamMover:
       timer_->arm_at(is_move_needed || !link_.is_responsive() ? now + kMovePollPeriod
                                                               : link_.get_deadline(idle_period));
       if (!is_move_needed) {
-        mover_.stay(!end_.is_ending());
+        mover_.stay(!end_.is_ending() && is_standby_better(now));
         hedger_.send_due_hedges();
       } else if (const std::optional<wire::Error> error = mover_.continue_move(now)) {
         handle_move_failure(*error, now);
       }
     }
+  }
+
+  [[nodiscard]] bool is_standby_better(TimePoint now) {
+    const RelayComparator& comparator = mover_.get_comparator();
+    return comparator.is_standby_better() && comparator.is_standby_better(hedger_.can_cover(now));
   }
 
   [[nodiscard]] bool should_move(TimePoint now) {

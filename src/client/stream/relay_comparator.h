@@ -49,7 +49,11 @@ class RelayComparator {
   }
 
   [[nodiscard]] bool is_current_relay_suspect() const { return excess_ > Duration{}; }
-  [[nodiscard]] bool is_standby_better() const { return excess_ >= required_excess_; }
+  // If hedges `can_cover` the late frames, waiting costs none, and a move on a noisy host costs CPU time and
+  // face loads. The hedge budget outlasts the longer wait.
+  [[nodiscard]] bool is_standby_better(bool can_cover = false) const {
+    return excess_ >= required_excess_ + (can_cover ? 2 * kMinExcess : Duration{});
+  }
   // Each report doubles the evidence that the next one needs.
   void record_report() {
     excess_ = kMinExcess / 2;

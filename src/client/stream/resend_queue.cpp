@@ -63,6 +63,12 @@ void ResendQueue::acknowledge(SequenceNumber sequence, TimePoint now) {
   }
 }
 
+void ResendQueue::mark_covered(SequenceNumber sequence) {
+  if (sequence >= first_sequence_ && sequence < get_next_sequence()) {
+    records_[to_integer(sequence) - to_integer(first_sequence_)].is_covered = true;
+  }
+}
+
 void ResendQueue::discard_frames() {
   while (!records_.empty()) {
     pop_record();
@@ -90,9 +96,15 @@ void ResendQueue::send_record(Connection& connection, std::size_t index, TimePoi
   if (age < kFrameDeadline && !omits_payloads_) {
     record.transmission = uplink_.record_payload(record.frame.size(), now);
   }
+  FrameStamp stamp{.send_microseconds = static_cast<std::uint32_t>(now.time_since_epoch() / 1us)};
+  for (std::size_t bit = 0; bit < std::min<std::size_t>(index, FrameStamp::kCoveredFrameCount); ++bit) {
+    stamp.covered_mask |= records_[index - 1 - bit].is_covered ? 1U << bit : 0;
+  }
+  const bool has_frame = record.transmission && !record.frame.empty();
   send_header(connection, MessageType::kInputFrame,
-              InputFrameHeader{first_sequence_ + index, to_wire_microseconds(age), record.dimensions},
-              record.transmission ? record.frame : Buffer{});
+              InputFrameHeader{first_sequence_ + index, to_wire_microseconds(age),
+                               has_frame ? stamp.encode() : record.dimensions},
+              has_frame ? record.frame : Buffer{});
 }
 
 void ResendQueue::pop_record() {

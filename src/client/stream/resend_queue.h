@@ -16,6 +16,7 @@ class ResendQueue {
     Dimensions dimensions;
     Buffer frame;
     std::optional<UplinkController::Transmission> transmission;  // Of the payload, on this connection.
+    bool is_covered = false;                                     // See FrameStamp.
   };
 
   // `bytes_per_second` is the declared rate, which determines the bound on a connection's send queue.
@@ -25,6 +26,8 @@ class ResendQueue {
   SequenceNumber append_frame(Buffer frame, TimePoint now, Connection* connection);
   // Forgets the frames below `sequence`.
   void acknowledge(SequenceNumber sequence, TimePoint now);
+  // The subscribers have the standby's copy of frame `sequence`.
+  void mark_covered(SequenceNumber sequence);
   // Drops every frame, because a draining relay will finish them.
   void discard_frames();
   // While set, frames are sent as expired, so that a backlog of old frames does not follow an outage.

@@ -25,6 +25,7 @@ struct StreamGrant {
     open.set_epoch(to_integer(epoch));
     open.set_first_sequence(to_integer(first_sequence));
     open.set_is_hedging(is_hedging);
+    open.set_has_frame_stamps(true);
     return open;
   }
 

@@ -124,10 +124,10 @@ void StreamMover::handle_resume_response(const wire::PlacementResponse& response
   delegate_.on_standby_change();
 }
 
-void StreamMover::stay(bool may_leave_slow_relay) {
+void StreamMover::stay(bool is_standby_better) {
   search_.reset();
   standby_.set_address(get_standby().address());
-  if (!may_leave_slow_relay || !comparator_.is_standby_better() || slow_relay_request_) {
+  if (!is_standby_better || slow_relay_request_) {
     return;
   }
   // The leader redirects the stream if the standby has room for its viewers, and does not move it back.

@@ -33,8 +33,8 @@ class StreamMover {
 
   // Call it at least every 50 ms while the stream must move. Returns an error if it cannot continue.
   [[nodiscard]] std::optional<wire::Error> continue_move(TimePoint now);
-  // Abandons a move, and keeps the standby connection.
-  void stay(bool may_leave_slow_relay);
+  // Abandons a move, and keeps the standby connection. If `is_standby_better`, it asks the leader for a move.
+  void stay(bool is_standby_better);
   // The current relay has answered within an accepted epoch.
   void record_contact() { outage_start_time_.reset(); }
   // Call it before each frame, behind which a Ping would wait.

@@ -68,7 +68,10 @@ void StreamMovement::record_unusable_relays(StreamId id, const wire::ResumeReque
     unusable_list_expiries_.emplace(runtime_.now() + stream->unusable_list_duration, id);
   }
   stream->unusable_relay_indexes = std::move(indexes);
-  if (is_primary_listed && stream->epoch > 0 && stream->relays.primary->is_synchronized()) {
+  // A standby that sheds answers Pings in time, but has no room.
+  const RelayAllocation* standby = stream->relays.standby;
+  if (is_primary_listed && stream->epoch > 0 && stream->relays.primary->is_synchronized() &&
+      standby != nullptr && standby->is_available() && standby->node->load.shed_stream_count() == 0) {
     std::ignore = rebalancer_.try_hand_over(*stream);  // Otherwise the publisher repeats its request.
   }
 }

@@ -16,7 +16,7 @@ inline constexpr Duration kMinStall = kFrameDeadline / 3;
 // A late timer proves no read: the process may have stalled between its poll and its timers.
 class PollTracker {
  public:
-  explicit PollTracker(TimePoint now) : poll_time_(now), tick_time_(now) {}
+  explicit PollTracker(TimePoint now) : poll_time_(now), tick_time_(now), stall_start_time_(now) {}
 
   // `idle_time` is Runtime::get_idle_time().
   void record_tick(TimePoint now, Duration idle_time) {
@@ -26,19 +26,30 @@ class PollTracker {
       poll_time_ = now;
     } else {
       poll_time_ = was_idle ? previous_tick_time : poll_time_;
+      stall_start_time_ = is_recovering(previous_tick_time) ? stall_start_time_ : previous_tick_time;
       resume_time_ = now;
     }
   }
 
   [[nodiscard]] TimePoint get_poll_time() const { return poll_time_; }
+  [[nodiscard]] TimePoint get_tick_time() const { return tick_time_; }
   // True while frames that arrived during a stall of this relay may be unfinished.
   [[nodiscard]] bool has_backlog(TimePoint now) const {
-    return now - tick_time_ > kMinStall || now - kFrameDeadline < resume_time_;
+    return now - tick_time_ > kMinStall || is_recovering(now);
+  }
+  // The part of `delay` that stalls of this relay can have caused to a message with `receive_time`. A short
+  // run between two stalls may leave a backlog unread, so they count as one.
+  [[nodiscard]] Duration limit_delay(Duration delay, TimePoint receive_time, TimePoint now) const {
+    const TimePoint start_time = is_recovering(tick_time_) ? stall_start_time_ : tick_time_;
+    return has_backlog(now) ? std::clamp(receive_time - start_time, Duration{}, delay) : Duration{};
   }
 
  private:
+  [[nodiscard]] bool is_recovering(TimePoint time) const { return time - kFrameDeadline < resume_time_; }
+
   TimePoint poll_time_;
   TimePoint tick_time_;
+  TimePoint stall_start_time_;
   TimePoint resume_time_ = TimePoint::min();
   Duration idle_time_{};
 };
@@ -67,7 +78,8 @@ class SenderClock {
 //
 // Message::arrival_time alone makes a backlog look young: the frames of one read share the time of the
 // newest, and those that waited at the publisher behind a full window arrive late. The frames of a backlog
-// that a stall of this relay caused are therefore spaced at the declared frame rate.
+// that a stall of this relay caused are therefore spaced at the declared frame rate. That is only an upper
+// bound, for a relay that is behind without a stall, and for publishers without a FrameStamp.
 class ArrivalEstimator {
  public:
   explicit ArrivalEstimator(double frames_per_second)

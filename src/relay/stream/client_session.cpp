@@ -90,7 +90,7 @@ void ClientSession::list_working_set(WorkingSet& working_set) const {
 }
 
 bool ClientSession::handle_input_frame(const Message& message, TimePoint now) {
-  const auto header = parse_header<InputFrameHeader>(message);
+  auto header = parse_header<InputFrameHeader>(message);
   if (!header || published_stream_ == nullptr) {
     return false;
   }
@@ -98,7 +98,14 @@ bool ClientSession::handle_input_frame(const Message& message, TimePoint now) {
   if (refuse_forbidden_input(input)) {
     return true;
   }
-  fail_on_error(published_stream_->ingest_frame(*header, std::move(input), message.arrival_time, now));
+  Duration wait{};
+  if (!input.empty() && has_frame_stamps_) {
+    wait = measure_wait(message, FrameStamp::decode(header->dimensions).send_microseconds, now);
+  } else if (!input.empty()) {
+    header->dimensions = FrameStamp{}.encode();
+  }
+  fail_on_error(
+      published_stream_->ingest_frame(*header, std::move(input), message.arrival_time - wait, now, wait));
   if (now - (acknowledger_ ? acknowledger_->get_send_time() : acknowledgment_time_) >=
       kAcknowledgmentInterval) {
     // Only here: if a Pong postponed the next acknowledgment, each Ping could cause another.
@@ -119,13 +126,15 @@ bool ClientSession::handle_hedged_frame(const Message& message, TimePoint now) {
     fail_on_error(
         make_error(wire::UNKNOWN_STREAM, "the stream of this connection is no longer on this relay"));
   } else if (!refuse_forbidden_input(input)) {
-    // The frames that waited during a stall of this relay all have the arrival time of the newest.
-    const Duration delay = sender_clock_.measure_delay(header->send_microseconds, message.arrival_time);
-    const Duration stall_duration = message.arrival_time - context_.polls.get_poll_time();
-    const Duration wait = stall_duration > kMinStall ? std::min(delay, stall_duration) : Duration{};
+    const Duration wait = measure_wait(message, header->send_microseconds, now);
     stream->ingest_hedged_frame(*connection_, *header, std::move(input), message.arrival_time - wait, now);
   }
   return true;
+}
+
+Duration ClientSession::measure_wait(const Message& message, std::uint64_t send_microseconds, TimePoint now) {
+  const Duration delay = sender_clock_.measure_delay(send_microseconds, message.arrival_time);
+  return context_.polls.limit_delay(delay, message.arrival_time, now);
 }
 
 bool ClientSession::refuse_forbidden_input(const Buffer& input) {
@@ -142,7 +151,9 @@ bool ClientSession::handle_control_message(const Message& message) {
   switch (message.type) {
     case MessageType::kPing:
       return handle_proto<wire::Ping>(message, [&](const auto& ping) {
-        std::ignore = sender_clock_.measure_delay(ping.send_microseconds(), message.arrival_time);
+        if (ping.send_microseconds() != 0) {
+          std::ignore = sender_clock_.measure_delay(ping.send_microseconds(), message.arrival_time);
+        }
         answer_ping(ping);
       });
     case MessageType::kPublishOpen:
@@ -253,6 +264,7 @@ void ClientSession::open_publisher(const wire::PublishOpen& open) {
   }
   stop_accepting_hedges();
   published_stream_ = stream;
+  has_frame_stamps_ = open.has_frame_stamps();
   if (open.is_hedging()) {
     acknowledger_.emplace(context_.runtime, stream->get_window(), *connection_,
                           SequenceNumber{open.first_sequence()});

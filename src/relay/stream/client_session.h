@@ -37,6 +37,9 @@ class ClientSession : private ConnectionHandler, private PublisherPort {
   [[nodiscard]] bool handle_input_frame(const Message& message, TimePoint now);
   [[nodiscard]] bool handle_hedged_frame(const Message& message, TimePoint now);
 
+  // The frames that waited during a stall of this relay all have the arrival_time of the newest. Returns how
+  // much earlier `message` arrived.
+  [[nodiscard]] Duration measure_wait(const Message& message, std::uint64_t send_microseconds, TimePoint now);
   // Returns true if it has failed the connection.
   [[nodiscard]] bool refuse_forbidden_input(const Buffer& input);
   void mark_authenticated();
@@ -70,6 +73,7 @@ class ClientSession : private ConnectionHandler, private PublisherPort {
   std::optional<Acknowledger> acknowledger_;  // While published_stream_ has a hedging publisher.
   RateLimiter read_limiter_;
   SenderClock sender_clock_;
+  bool has_frame_stamps_ = false;
   bool is_throttled_ = false;
   bool has_been_throttled_ = false;
 

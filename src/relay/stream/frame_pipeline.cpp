@@ -111,7 +111,7 @@ void FramePipeline::release_held_frames() {
 }
 
 void FramePipeline::ingest_frame(const InputFrameHeader& header, Buffer input, TimePoint receive_time,
-                                 TimePoint now, bool is_hedged) {
+                                 TimePoint now, Duration wait, bool is_hedged) {
   if (header.sequence < window_.get_next_sequence()) {
     context_.metrics.duplicate_frames.Increment();
     return;
@@ -136,12 +136,47 @@ void FramePipeline::ingest_frame(const InputFrameHeader& header, Buffer input, T
   if (black_reason) {
     slot.output = verify::BlackFrame{slot.dimensions, *black_reason};
   }
+  // After a shorter stall, skipped frames would hide a shortage of CPU time from the OverloadGuard.
+  const bool has_successor =
+      to_seconds(wait) * frames_per_second_ > 0.5 && now - context_.polls.get_tick_time() > kFrameDeadline;
   if (!window_.append_slot(std::move(slot))) {
     context_.metrics.skipped_frames.Increment();
+  } else if (!black_reason && (has_successor || !backlog_.empty())) {
+    append_to_backlog(header, std::move(input));
   } else if (!black_reason) {
     route_->submit_frame(header.sequence, std::move(input), deadline);
   }
+  if (!backlog_.empty() && has_successor) {
+    backlog_timer_->arm_at(arrival_time);  // It has passed, so the timer runs after this iteration's reads.
+  } else if (!backlog_.empty()) {
+    submit_backlog();
+  }
   emit_resolved_slots(now);
+}
+
+void FramePipeline::append_to_backlog(const InputFrameHeader& header, Buffer input) {
+  const std::uint32_t covered_mask = FrameStamp::decode(header.dimensions).covered_mask;
+  for (BacklogFrame& frame : backlog_) {
+    const std::uint64_t bit = to_integer(header.sequence) - to_integer(frame.sequence) - 1;
+    frame.is_covered |= bit < FrameStamp::kCoveredFrameCount && ((covered_mask >> bit) & 1U) != 0;
+  }
+  backlog_.push_back({header.sequence, std::move(input)});
+  if (!backlog_timer_) {
+    backlog_timer_ = context_.runtime.create_timer([this] { submit_backlog(); });
+  }
+}
+
+// The standbys have delivered most of a stall's backlog. Dispatching it again would delay the frames that
+// have no other copy, and those that are hedged to this relay.
+void FramePipeline::submit_backlog() {
+  for (BacklogFrame& frame : std::exchange(backlog_, {})) {
+    const OutputSlot* slot = window_.find_unresolved_slot(frame.sequence);
+    if (slot != nullptr && (frame.is_covered || !route_)) {
+      on_frame_failed(frame.sequence, BlackReason::kDeadline);
+    } else if (slot != nullptr) {
+      route_->submit_frame(frame.sequence, std::move(frame.input), slot->deadline);
+    }
+  }
 }
 
 void FramePipeline::list_working_set(WorkingSet& working_set) const {

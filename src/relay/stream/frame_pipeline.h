@@ -40,8 +40,10 @@ class FramePipeline : private dispatch::OutcomeSink {
   void apply_assignment(const wire::Assignment& assignment);
 
   // `receive_time` is the Message::arrival_time. `now` must have been read after the frame was received (P4).
+  // Unless `input` is empty, `header` has a FrameStamp. `wait` is the time from `receive_time` until the
+  // newest message of the same read arrived, if that is known.
   void ingest_frame(const InputFrameHeader& header, Buffer input, TimePoint receive_time, TimePoint now,
-                    bool is_hedged = false);
+                    Duration wait, bool is_hedged = false);
   // See OutputWindow.
   void start_hedging() { window_.start_hedging(); }
   SequenceNumber open_epoch() { return window_.open_epoch(); }
@@ -76,6 +78,13 @@ class FramePipeline : private dispatch::OutcomeSink {
     std::string worker_names;
   };
 
+  // A frame from the backlog of a stall. Its successors in the same read may show that it is covered.
+  struct BacklogFrame {
+    SequenceNumber sequence;
+    Buffer input;
+    bool is_covered = false;
+  };
+
   void on_frame_verified(verify::VerifiedFrame frame, const std::string& worker_names) override;
   void on_frame_failed(SequenceNumber sequence, BlackReason reason) override;
   void list_outcome_working_set(WorkingSet& working_set) const override;
@@ -83,6 +92,8 @@ class FramePipeline : private dispatch::OutcomeSink {
   // Returns why the frame must not be dispatched, if there is a reason.
   [[nodiscard]] std::optional<BlackReason> find_black_reason(const OutputSlot& slot, const Buffer& input,
                                                              TimePoint now);
+  void append_to_backlog(const InputFrameHeader& header, Buffer input);
+  void submit_backlog();
   void handle_permit_change();
   void hold_frame(HeldFrame held);
   void release_held_frames();
@@ -111,6 +122,8 @@ class FramePipeline : private dispatch::OutcomeSink {
   TimePoint creation_time_ = context_.runtime.now();
   std::vector<HeldFrame> held_frames_;
   std::unique_ptr<Timer> hold_timer_;  // Null until a frame is held.
+  std::vector<BacklogFrame> backlog_;
+  std::unique_ptr<Timer> backlog_timer_;  // Null until the first backlog.
 };
 
 }  // namespace privacy_relay::relay

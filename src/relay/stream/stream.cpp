@@ -180,7 +180,7 @@ std::optional<wire::Error> Stream::open_publisher(PublisherPort& publisher, cons
 }
 
 std::optional<wire::Error> Stream::ingest_frame(const InputFrameHeader& header, Buffer input,
-                                                TimePoint receive_time, TimePoint now) {
+                                                TimePoint receive_time, TimePoint now, Duration wait) {
   const SequenceNumber next_sequence = pipeline_.get_window().get_next_sequence();
   if (end_sequence_ && header.sequence >= *end_sequence_) {
     return make_stream_error(wire::MALFORMED,
@@ -194,7 +194,7 @@ std::optional<wire::Error> Stream::ingest_frame(const InputFrameHeader& header, 
     context_.metrics.skipped_frames.Increment(
         static_cast<double>(to_integer(header.sequence) - to_integer(next_sequence)));
   }
-  pipeline_.ingest_frame(header, std::move(input), receive_time, now);
+  pipeline_.ingest_frame(header, std::move(input), receive_time, now, wait);
   // Not after a result, whose working set then needs no retained slot.
   pipeline_.evict_output(fanout_.get_sent_end(), fanout_.has_receiver(), now);
   return std::nullopt;
@@ -220,7 +220,7 @@ void Stream::ingest_hedged_frame(Connection& connection, const HedgedFrameHeader
   }
   hedges_.attach_connection(connection, header.sequence);
   pipeline_.ingest_frame({header.sequence, header.age_microseconds}, std::move(input), receive_time, now,
-                         true);
+                         /*wait=*/{}, /*is_hedged=*/true);
 }
 
 std::optional<wire::Error> Stream::skip_to_start(SequenceNumber sequence) {

@@ -54,7 +54,7 @@ class Stream : private FramePipeline::Delegate {
   [[nodiscard]] std::optional<wire::Error> open_publisher(PublisherPort& publisher,
                                                           const wire::PublishOpen& open);
   [[nodiscard]] std::optional<wire::Error> ingest_frame(const InputFrameHeader& header, Buffer input,
-                                                        TimePoint receive_time, TimePoint now);
+                                                        TimePoint receive_time, TimePoint now, Duration wait);
   [[nodiscard]] std::optional<wire::Error> end_publishing(SequenceNumber end_sequence);
   // Processes a frame as the standby, or refuses it. Either way it answers on `connection`, which must be
   // passed to detach_hedge_connection() before it is destroyed.

@@ -59,5 +59,23 @@ TEST(PollTrackerTest, LateTickProvesAReadOnlyIfTheLoopHasBeenIdle) {
   EXPECT_EQ(polls.get_poll_time(), TimePoint(1240ms));
 }
 
+TEST(PollTrackerTest, StallsWithAShortRunBetweenThemExplainOneDelay) {
+  PollTracker polls{TimePoint()};
+  const auto limit_delay = [&](Duration time) {
+    return polls.limit_delay(5s, TimePoint(time), TimePoint(time));
+  };
+  polls.record_tick(TimePoint(20ms), 10ms);
+  EXPECT_EQ(limit_delay(30ms), 0ms);
+  EXPECT_EQ(limit_delay(420ms), 400ms);
+  polls.record_tick(TimePoint(420ms), 15ms);
+  polls.record_tick(TimePoint(424ms), 16ms);
+  EXPECT_EQ(limit_delay(820ms), 800ms);
+  for (Duration time = 820ms; time <= 980ms; time += 20ms) {
+    polls.record_tick(TimePoint(time), 16ms);
+  }
+  EXPECT_EQ(limit_delay(990ms), 0ms);
+  EXPECT_EQ(limit_delay(1080ms), 100ms);
+}
+
 }  // namespace
 }  // namespace privacy_relay::relay

@@ -105,6 +105,41 @@ TEST_P(HedgingTest, OccasionalStallsCostNoFrameAndNoMove) {
   EXPECT_LE(count_all_hedges(), 27 + 4 * 2);  // The frames of the stalls, and two around each.
 }
 
+TEST_P(HedgingTest, ResumedRelayDispatchesNoFrameThatTheStandbyHasDelivered) {
+  relays[0].runtime.pause();
+  network.run_for(300ms);
+  const std::size_t submitted_count = relays[0].backend.submitted_count;
+  relays[0].runtime.resume();
+  network.run_for(1ms);
+  EXPECT_LE(relays[0].backend.submitted_count - submitted_count, 1);  // Four frames are still in time.
+  EXPECT_EQ(finish_stream(), 0);
+}
+
+TEST_P(HedgingTest, ResumedRelayDispatchesItsBacklogForASubscriberThatDoesNotMerge) {
+  subscribe_plainly(1, true);
+  relays[0].runtime.pause();
+  network.run_for(150ms);
+  ASSERT_GT(count_hedges("verified"), 0);
+  const std::size_t submitted_count = relays[0].backend.submitted_count;
+  relays[0].runtime.resume();
+  network.run_for(1ms);
+  EXPECT_GE(relays[0].backend.submitted_count - submitted_count, 4);
+}
+
+TEST_P(HedgingTest, FramesThatExpireInTheBacklogOfAStallAreBlackHoweverUnevenTheyWere) {
+  relays[1].runtime.pause();
+  relays[0].runtime.pause();
+  const std::size_t first_index = publisher.publish_times.size();
+  publisher.publish_frames(8);
+  network.run_for(190ms);
+  relays[0].runtime.resume();
+  relays[1].runtime.resume();
+  finish_stream();
+  for (std::size_t index = first_index; index < first_index + 8; ++index) {
+    EXPECT_TRUE(subscriber.frames.at(index).black_reason) << "frame " << index;
+  }
+}
+
 TEST_P(HedgingTest, ProvisionalBlackFrameIsReplacedByItsCopy) {
   const SequenceNumber slow_sequence{publisher.publish_times.size() + 5};
   relays[0].backend.get_service_time = [=](SequenceNumber sequence) {
