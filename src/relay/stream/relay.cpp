@@ -193,7 +193,11 @@ class Relay::Server : private ControllerLinks::Observer {
                                                                       : "isolated from the cluster");
     context_.metrics.readiness.Set(is_ready() ? 1 : 0);
     report_load();
-    streams_.update_publishers();
+    if (redirect == wire::REDIRECT_GRACEFUL && !faces_->is_lease_ending(now)) {
+      streams_.start_paced_redirects();
+    } else {
+      streams_.update_publishers();
+    }
   }
 
   void sweep() {

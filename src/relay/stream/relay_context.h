@@ -33,6 +33,9 @@ struct RelayContext {
 
   // For every publisher. The relay is ready if it is REDIRECT_NONE and the relay is not ejected.
   wire::Redirect redirect = wire::REDIRECT_IMMEDIATE;
+  // During a drain, `redirect` does not apply to this stream and later ones yet.
+  static constexpr StreamId kNoDeferredStream{UINT64_MAX};
+  StreamId first_deferred_stream = kNoDeferredStream;
   bool accepts_moves = false;  // Pong::is_ready.
   bool is_ejected = false;
   bool stays_gray = false;

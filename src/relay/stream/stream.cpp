@@ -328,8 +328,10 @@ void Stream::update_publisher() {
   // A gray relay would finish its frames late, and subscribers would delay the following ones for them.
   const wire::Redirect own_redirect =
       context_.is_ejected ? wire::REDIRECT_IMMEDIATE : wire::REDIRECT_GRACEFUL;
-  update.set_redirect(should_move && context_.redirect == wire::REDIRECT_NONE ? own_redirect
-                                                                              : context_.redirect);
+  const wire::Redirect redirect =
+      StreamId{assignment_.placement().stream_id()} < context_.first_deferred_stream ? context_.redirect
+                                                                                     : wire::REDIRECT_NONE;
+  update.set_redirect(should_move && redirect == wire::REDIRECT_NONE ? own_redirect : redirect);
   update.set_is_ended(phase_ == Phase::kEnded);
   update.set_is_end_recorded(phase_ == Phase::kEnded);
   update.set_omit_payloads(omits_payloads_);

@@ -12,6 +12,8 @@
 namespace privacy_relay::relay {
 namespace {
 
+constexpr std::size_t kMinRedirectBatchSize = 4;
+constexpr Duration kMaxPacedDuration = 2s;
 std::optional<EndFile> create_end_file(const RelayOptions& options) {
   if (options.state_directory.empty()) {
     return std::nullopt;
@@ -53,12 +55,33 @@ Stream* StreamTable::find_stream(StreamId stream) {
 }
 
 void StreamTable::update_publishers() {
+  context_.first_deferred_stream = RelayContext::kNoDeferredStream;
   for (auto& [id, stream] : streams_) {
     stream.update_publisher();
   }
 }
 
+void StreamTable::start_paced_redirects() {
+  context_.first_deferred_stream = StreamId{};
+  redirect_batch_size_ =
+      std::max<std::size_t>(kMinRedirectBatchSize, streams_.size() * kSweepPeriod / kMaxPacedDuration + 1);
+  send_paced_redirects();
+}
+
+void StreamTable::send_paced_redirects() {
+  auto entry = streams_.lower_bound(context_.first_deferred_stream);
+  for (std::size_t count = 0; count < redirect_batch_size_ && entry != streams_.end(); ++entry) {
+    context_.first_deferred_stream = StreamId{to_integer(entry->first) + 1};
+    count += entry->second.has_publisher() ? 1 : 0;
+    entry->second.update_publisher();
+  }
+  if (entry == streams_.end()) {
+    context_.first_deferred_stream = RelayContext::kNoDeferredStream;
+  }
+}
+
 void StreamTable::sweep() {
+  send_paced_redirects();
   const TimePoint now = context_.runtime.now();
   double active_count = 0;
   double reserved_count = 0;

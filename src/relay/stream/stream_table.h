@@ -22,10 +22,13 @@ class StreamTable : private ControllerLinks::Observer, private Stream::Delegate 
   [[nodiscard]] Stream* find_stream(StreamId stream);
   [[nodiscard]] std::map<StreamId, Stream>& get_streams() { return streams_; }
   void update_publishers();
+  // The same over the next sweeps. Clients that all moved at once would stall a new standby with handshakes.
+  void start_paced_redirects();
   void sweep();
   [[nodiscard]] bool is_drained() const;
 
  private:
+  void send_paced_redirects();
   void on_link_down(std::size_t controller_index) override;
   void on_link_message(std::size_t controller_index, const Message& message) override;
 
@@ -49,6 +52,7 @@ class StreamTable : private ControllerLinks::Observer, private Stream::Delegate 
   PendingEnds pending_ends_;
   PlacementReporter placements_{links_};
   std::map<StreamId, Stream> streams_;
+  std::size_t redirect_batch_size_ = 0;
 };
 
 }  // namespace privacy_relay::relay

@@ -128,9 +128,7 @@ TEST_F(KnownSheddingTest, DrainToARelayThatHasJustStartedBlanksNoFrame) {
     advance_restart(run.get_cluster());
   });
   ASSERT_TRUE(is_draining);
-  if (const std::size_t late_count = black_streams[BlackReason::kDeadline].size(); late_count > 0) {
-    GTEST_SKIP() << "known issue: " << late_count << " streams have frames that miss the deadline";
-  }
+  EXPECT_EQ(black_streams[BlackReason::kDeadline].size(), 0);
 }
 
 TEST_F(KnownSheddingTest, ReserveCoversOneWorkerOutsideTheLargestFailureDomain) {
