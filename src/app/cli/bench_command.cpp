@@ -177,6 +177,8 @@ void add_bench_command(CLI::App& app) {
                    "The streams of a ramp share connections to the controllers");
   command.add_flag("--share-relay-connections", options.shares_relay_connections,
                    "The publishers of each load thread share connections to the relays, as a gateway's do");
+  command.add_flag("--gateway-certificate", options.has_gateway_certificate,
+                   "The load connects with the certificate of a gateway");
   command.add_option("--transform", options.transform, "The transform; opaque requires the witness verifier")
       ->check(CLI::IsMember({"stand-in", "opaque"}))
       ->capture_default_str();

@@ -31,6 +31,23 @@ void SendQueue::move_bytes(MutableByteView destination) {
   }
 }
 
+std::size_t SendQueue::count_record_bytes(std::size_t max_bytes) const {
+  if (byte_count_ <= max_bytes) {
+    return byte_count_;
+  }
+  std::size_t byte_count = get_front().size();
+  std::size_t header_bytes = byte_count;
+  std::size_t index = first_index_ + 1;
+  for (; byte_count < max_bytes && byte_count + segments_[index].size() <= max_bytes; ++index) {
+    header_bytes = segments_[index].size();
+    byte_count += header_bytes;
+  }
+  // The segment before a payload is its header.
+  const bool ends_before_message = byte_count < max_bytes && byte_count - header_bytes >= max_bytes / 4 &&
+                                   header_bytes + segments_[index].size() <= max_bytes;
+  return ends_before_message ? byte_count - header_bytes : max_bytes;
+}
+
 void SendQueue::consume(std::size_t byte_count) {
   byte_count_ -= byte_count;
   first_offset_ += byte_count;

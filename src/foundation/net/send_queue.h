@@ -15,6 +15,10 @@ class SendQueue {
   // Removes the first destination.size() bytes, which must not exceed get_byte_count().
   void move_bytes(MutableByteView destination);
 
+  // Returns the size of the next TLS record: at most `max_bytes`, and without splitting a payload that fits
+  // into the following record, because its receiver would have to copy it.
+  [[nodiscard]] std::size_t count_record_bytes(std::size_t max_bytes) const;
+
   // Includes what each queued Buffer costs besides its content.
   [[nodiscard]] std::size_t get_memory_bytes() const {
     return byte_count_ + segments_.size() * kSegmentOverheadBytes;

@@ -8,6 +8,7 @@
 #include <array>
 #include <cstring>
 
+#include "foundation/net/record_layer.h"
 #include "foundation/security/cipher_provider.h"
 #include "foundation/security/openssl_support.h"
 
@@ -53,7 +54,9 @@ const BIO_METHOD* TlsSession::get_bio_method() {
 }
 
 TlsSession::TlsSession(SslPointer session, std::uint64_t max_records_per_key)
-    : session_(std::move(session)), max_records_per_key_(max_records_per_key) {
+    : session_(std::move(session)),
+      secrets_(TrafficSecrets::start_capture(session_.get())),
+      max_records_per_key_(max_records_per_key) {
   BIO* bio = BIO_new(get_bio_method());
   check_openssl(bio != nullptr, "create a BIO");
   BIO_set_data(bio, this);
@@ -64,11 +67,19 @@ TlsSession::TlsSession(SslPointer session, std::uint64_t max_records_per_key)
 }
 
 TlsSession::TlsSession(TlsSession&& other) noexcept
-    : session_(std::move(other.session_)),
+    : records_(std::move(other.records_)),
+      session_(std::move(other.session_)),
+      secrets_(std::move(other.secrets_)),
       partial_record_bytes_(other.partial_record_bytes_),
       record_count_(other.record_count_),
       max_records_per_key_(other.max_records_per_key_) {
   BIO_set_data(SSL_get_rbio(session_.get()), this);
+}
+
+TlsSession::~TlsSession() = default;
+
+bool TlsSession::has_partial_record() const {
+  return records_ ? records_->has_partial_record() : partial_record_bytes_ > 0;
 }
 
 int TlsSession::call_library(ByteView& input, OutputCursor& output, const auto& function) {
@@ -85,6 +96,7 @@ TlsStatus TlsSession::continue_handshake(ByteView& input, OutputCursor& output) 
   const std::size_t input_bytes = input.size();
   const int result = call_library(input, output, SSL_do_handshake);
   if (result == 1) {
+    finish_handshake();
     return TlsStatus::kOk;
   }
   if (SSL_get_error(session_.get(), result) != SSL_ERROR_WANT_READ) {
@@ -107,7 +119,30 @@ TlsStatus TlsSession::continue_handshake(ByteView& input, OutputCursor& output) 
   return TlsStatus::kNeedsInput;
 }
 
+void TlsSession::finish_handshake() {
+  SSL* session = session_.get();
+  SSL_set_app_data(session, nullptr);
+  const std::unique_ptr<TrafficSecrets> secrets = std::move(secrets_);
+  const bool is_server = SSL_is_server(session) == 1;
+  // The RecordLayer counts records from 0, so libssl must not have sent a ticket or read ahead.
+  if (secrets && secrets->captured_count == 2 && is_frame_path_role(get_peer_role(session)) &&
+      SSL_CIPHER_get_id(SSL_get_current_cipher(session)) == TLS1_3_CK_AES_128_GCM_SHA256 &&
+      (!is_server || SSL_get_num_tickets(session) == 0) && SSL_has_pending(session) == 0 &&
+      SSL_SESSION_get_max_fragment_length(SSL_get_session(session)) == TLSEXT_max_fragment_length_DISABLED) {
+    records_ = std::make_unique<RecordLayer>(*secrets, is_server, max_records_per_key_);
+    sealing_key_memory_ = records_->get_sealing_key_memory();
+    SSL_free_buffers(session);
+  }
+}
+
 TlsStatus TlsSession::open_record(ByteView& input, Buffer& plaintext, OutputCursor& output) {
+  if (records_) {
+    const TlsStatus status = records_->open_record(input, plaintext, output);
+    if (status == TlsStatus::kFailed) {
+      error_ = records_->get_error();
+    }
+    return status;
+  }
   if (input.empty()) {
     return TlsStatus::kNeedsInput;
   }
@@ -136,6 +171,10 @@ TlsStatus TlsSession::open_record(ByteView& input, Buffer& plaintext, OutputCurs
 }
 
 bool TlsSession::seal_records(SendQueue& queue, OutputCursor& output) {
+  if (records_) {
+    records_->seal_records(queue, output);
+    return true;
+  }
   // Joins a message's header and payload, and small messages, in one record.
   thread_local std::array<std::uint8_t, kMaxContentBytes> staging;
   while (queue.get_byte_count() > 0 && output.get_free_space().size() >= kMinFreeBytes) {
@@ -168,7 +207,9 @@ bool TlsSession::update_keys_if_due(OutputCursor& output) {
 
 void TlsSession::seal_close_notification(OutputCursor& output) {
   ByteView no_input;
-  if (call_library(no_input, output, SSL_shutdown) < 0) {
+  if (records_) {
+    records_->seal_close_notification(output);
+  } else if (call_library(no_input, output, SSL_shutdown) < 0) {
     ERR_clear_error();
   }
 }

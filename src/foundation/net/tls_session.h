@@ -21,7 +21,11 @@ struct OutputCursor {
 
 enum class TlsStatus : std::uint8_t { kOk, kNeedsInput, kClosed, kFailed };
 
-// One end of a TLS connection in libssl, without I/O: the caller moves bytes between it and the socket.
+class RecordLayer;
+struct TrafficSecrets;
+
+// One end of a TLS connection, without I/O: the caller moves bytes between it and the socket. libssl does all
+// of it, except that a RecordLayer takes over after a handshake between two nodes that carry frames.
 // Every method appends to `output` what must be sent to the peer, which may be an alert after a failure.
 class TlsSession {
  public:
@@ -34,6 +38,7 @@ class TlsSession {
   TlsSession(TlsSession&& other) noexcept;
   TlsSession(const TlsSession&) = delete;
   TlsSession& operator=(const TlsSession&) = delete;
+  ~TlsSession();
 
   // Removes from `input` what it consumes. After kOk, the rest of `input` is for open_record().
   [[nodiscard]] TlsStatus continue_handshake(ByteView& input, OutputCursor& output);
@@ -46,7 +51,8 @@ class TlsSession {
   void seal_close_notification(OutputCursor& output);
   void prefetch_sealing_key() const { prefetch_bytes(sealing_key_memory_); }
 
-  [[nodiscard]] bool has_partial_record() const { return partial_record_bytes_ > 0; }
+  [[nodiscard]] bool has_partial_record() const;
+  [[nodiscard]] bool has_record_layer() const { return records_ != nullptr; }
   [[nodiscard]] const SSL* get_native_session() const { return session_.get(); }
   // The cause of a failure.
   [[nodiscard]] const std::string& get_error() const { return error_; }
@@ -55,10 +61,13 @@ class TlsSession {
   static const BIO_METHOD* get_bio_method();
   // Runs a function of libssl, whose BIO reads `input` and writes `output`.
   int call_library(ByteView& input, OutputCursor& output, const auto& function);
+  void finish_handshake();
   [[nodiscard]] bool update_keys_if_due(OutputCursor& output);
   [[nodiscard]] TlsStatus fail();
 
+  std::unique_ptr<RecordLayer> records_;
   SslPointer session_;
+  std::unique_ptr<TrafficSecrets> secrets_;  // Only during the handshake.
   // Set only during call_library().
   ByteView* input_ = nullptr;
   OutputCursor* output_ = nullptr;

@@ -12,12 +12,8 @@
 #include <new>
 #include <string_view>
 
+#include "foundation/security/gcm_functions.h"
 #include "foundation/security/openssl_support.h"
-
-#if defined(__x86_64__)
-#define NO_COMPAT_IMB_API_053
-#include <intel-ipsec-mb.h>
-#endif
 
 namespace privacy_relay {
 namespace {
@@ -35,21 +31,6 @@ constexpr std::size_t kKeyBytes = 16;
 constexpr std::size_t kNonceBytes = 12;
 constexpr std::size_t kTagBytes = 16;
 constexpr std::size_t kMaxAssociatedBytes = 16;
-
-// Returns null without VAES and AVX-512. The manager serves only as a table of functions, which threads
-// share.
-const IMB_MGR* find_library_functions() {
-  static const IMB_MGR* const functions = []() -> const IMB_MGR* {
-    IMB_MGR* manager = (imb_get_feature_flags() & IMB_CPUFLAGS_AVX512_T2) == IMB_CPUFLAGS_AVX512_T2
-                           ? alloc_mb_mgr(0)
-                           : nullptr;
-    if (manager != nullptr) {
-      init_mb_mgr_avx512(manager);
-    }
-    return manager;
-  }();
-  return functions;
-}
 
 // One key, and one message at a time: a nonce, optional associated data, the content in one piece, and the
 // end. Each message needs a new call with a nonce. The methods return false on any other order or size.
@@ -163,7 +144,7 @@ class GcmContext {
  private:
   enum class Phase : std::uint8_t { kIdle, kHasNonce, kProcessed, kSealed };
 
-  const IMB_MGR* functions_ = find_library_functions();
+  const IMB_MGR* functions_ = find_gcm_functions();
   Phase phase_ = Phase::kIdle;
   bool is_encrypting_ = false;
   bool has_key_ = false;
@@ -249,7 +230,8 @@ const OSSL_ALGORITHM* find_ciphers() {
   static const std::array ciphers = {OSSL_ALGORITHM{"AES-128-GCM:id-aes128-GCM:2.16.840.1.101.3.4.1.6",
                                                     "provider=ipsec-mb", functions.data(), nullptr},
                                      OSSL_ALGORITHM{}};
-  return find_library_functions() == nullptr ? nullptr : ciphers.data();
+  static const bool has_vaes = (imb_get_feature_flags() & IMB_CPUFLAGS_AVX512_T2) == IMB_CPUFLAGS_AVX512_T2;
+  return has_vaes && find_gcm_functions() != nullptr ? ciphers.data() : nullptr;
 }
 
 #else

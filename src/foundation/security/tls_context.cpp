@@ -9,6 +9,7 @@
 
 #include "foundation/security/certificates.h"
 #include "foundation/security/cipher_provider.h"
+#include "foundation/security/traffic_key.h"
 #include "foundation/security/trust_bundle.h"
 
 namespace privacy_relay {
@@ -193,6 +194,9 @@ void TlsContext::reload() {
         std::min(credentials->expiry_time, read_expiry_time(credentials->identity.certificate.get()));
   }
   credentials->configure_context(credentials->context.get());
+  if (is_frame_path_role(role_)) {
+    TrafficSecrets::enable_capture(credentials->context.get());
+  }
   const std::lock_guard lock(mutex_);
   if (credentials_ && credentials_->bundle_pem != credentials->bundle_pem) {
     ++trust_generation_;

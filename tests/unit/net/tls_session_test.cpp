@@ -4,7 +4,9 @@
 #include <gtest/gtest.h>
 #include <openssl/ssl.h>
 
+#include "foundation/security/keys.h"
 #include "foundation/security/openssl_support.h"
+#include "foundation/security/traffic_key.h"
 #include "support/loopback.h"
 
 namespace privacy_relay {
@@ -13,7 +15,8 @@ namespace {
 constexpr std::uint64_t kRecordsPerKey = 10;
 
 // The server is a TlsSession. The client is plain OpenSSL, which never updates its key by itself.
-class TlsSessionTest : public testing::Test {
+// The parameter is its role, which decides whether the server uses a RecordLayer.
+class TlsSessionTest : public testing::TestWithParam<Role> {
  protected:
   void SetUp() override {
     SSL_set_bio(client_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
@@ -25,6 +28,7 @@ class TlsSessionTest : public testing::Test {
       ASSERT_EQ(server_.continue_handshake(input, output), expected);
       feed_client(output);
     }
+    ASSERT_EQ(server_.has_record_layer(), GetParam() == Role::kGateway && TrafficKey::is_supported());
   }
 
   void feed_client(const OutputCursor& output) {
@@ -64,13 +68,14 @@ class TlsSessionTest : public testing::Test {
   }
 
   TlsContext context_{get_shared_key_directory(), Role::kRelay};
-  SslPointer client_ = context_.create_client_session(Role::kRelay);
+  TlsContext client_context_{get_shared_key_directory(), GetParam()};
+  SslPointer client_ = client_context_.create_client_session(Role::kRelay);
   TlsSession server_{context_.create_server_session(), kRecordsPerKey};
   std::vector<std::uint8_t> storage_ = std::vector<std::uint8_t>(1 << 20);
   TlsStatus status_{};
 };
 
-TEST_F(TlsSessionTest, ExchangesRecordsThatAreSplitAnywhere) {
+TEST_P(TlsSessionTest, ExchangesRecordsThatAreSplitAnywhere) {
   for (const std::size_t size : {1, 12'556, 16'384, 16'385, 200'000}) {
     const std::string text(size, static_cast<char>(size));
     for (const std::size_t offset : {1, 5, 6, 22}) {
@@ -90,7 +95,7 @@ TEST_F(TlsSessionTest, ExchangesRecordsThatAreSplitAnywhere) {
   }
 }
 
-TEST_F(TlsSessionTest, MakesAPeerThatOnlySendsUpdateItsKey) {
+TEST_P(TlsSessionTest, MakesAPeerThatOnlySendsUpdateItsKey) {
   int update_count = 0;
   SSL_set_msg_callback_arg(client_.get(), &update_count);
   SSL_set_msg_callback(client_.get(),
@@ -104,7 +109,7 @@ TEST_F(TlsSessionTest, MakesAPeerThatOnlySendsUpdateItsKey) {
   EXPECT_GE(update_count, 5);
 }
 
-TEST_F(TlsSessionTest, ReturnsAfterEachKeyUpdate) {
+TEST_P(TlsSessionTest, ReturnsAfterEachKeyUpdate) {
   for (int index = 0; index < 3; ++index) {
     SSL_key_update(client_.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
     SSL_do_handshake(client_.get());
@@ -117,13 +122,13 @@ TEST_F(TlsSessionTest, ReturnsAfterEachKeyUpdate) {
   EXPECT_EQ(input.size(), bytes.size() * 2 / 3);
 }
 
-TEST_F(TlsSessionTest, ReportsAnOrderlyClose) {
+TEST_P(TlsSessionTest, ReportsAnOrderlyClose) {
   SSL_shutdown(client_.get());
   open_at_server(take_client_output());
   EXPECT_EQ(status_, TlsStatus::kClosed);
 }
 
-TEST_F(TlsSessionTest, AnswersAModifiedRecordWithAnAlert) {
+TEST_P(TlsSessionTest, AnswersAModifiedRecordWithAnAlert) {
   std::string bytes = seal_at_client("secret");
   bytes.back() ^= 1;
   EXPECT_EQ(open_at_server(bytes), "");
@@ -131,6 +136,58 @@ TEST_F(TlsSessionTest, AnswersAModifiedRecordWithAnAlert) {
   read_at_client();
   EXPECT_THAT(take_openssl_error(), testing::HasSubstr("bad record mac"));
 }
+
+TEST_P(TlsSessionTest, SendsMessagesOfEverySizeAcrossKeyUpdates) {
+  SSL_set_block_padding(client_.get(), 512);
+  for (std::size_t size = 1; size < 40'000; size += size < 2200 ? 1 : 997) {
+    // It ends with zeros, which are not padding.
+    std::string text(size, '\0');
+    for (std::size_t index = 0; index + 2 < size; ++index) {
+      text[index] = static_cast<char>(index * 7 + size);
+    }
+    SendQueue queue;
+    std::string expected;
+    for (const std::string& segment :
+         {text.substr(0, size % 61), text, text.substr(0, size % 37), text, text}) {
+      queue.push_bytes(Buffer::copy_from(to_bytes(segment)));
+      expected += segment;
+    }
+    OutputCursor output{storage_};
+    ASSERT_TRUE(server_.seal_records(queue, output));
+    feed_client(output);
+    ASSERT_TRUE(read_at_client() == expected) << size;
+    ASSERT_TRUE(open_at_server(seal_at_client(text)) == text) << size;
+  }
+}
+
+TEST_P(TlsSessionTest, AnswersARequestedKeyUpdateBeforeItsNextData) {
+  int update_count = 0;
+  SSL_set_msg_callback_arg(client_.get(), &update_count);
+  SSL_set_msg_callback(client_.get(),
+                       [](int is_writing, int, int type, const void*, std::size_t, SSL*, void* count) {
+                         *static_cast<int*>(count) += is_writing == 0 && type == SSL3_RT_HANDSHAKE ? 1 : 0;
+                       });
+  SSL_key_update(client_.get(), SSL_KEY_UPDATE_REQUESTED);
+  EXPECT_EQ(open_at_server(seal_at_client("request")), "request");
+  SendQueue queue;
+  queue.push_bytes(Buffer::copy_from(to_bytes("answer")));
+  OutputCursor output{storage_};
+  ASSERT_TRUE(server_.seal_records(queue, output));
+  server_.seal_close_notification(output);
+  feed_client(output);
+  EXPECT_EQ(read_at_client(), "answer");
+  EXPECT_EQ(update_count, 1);
+  EXPECT_NE(SSL_get_shutdown(client_.get()) & SSL_RECEIVED_SHUTDOWN, 0);
+}
+
+TEST_P(TlsSessionTest, RefusesAReplayedRecord) {
+  const std::string bytes = seal_at_client("once");
+  EXPECT_EQ(open_at_server(bytes + bytes), "once");
+  EXPECT_EQ(status_, TlsStatus::kFailed);
+}
+
+INSTANTIATE_TEST_SUITE_P(Peers, TlsSessionTest, testing::Values(Role::kClient, Role::kAdmin, Role::kGateway),
+                         [](const auto& entry) { return std::string(get_role_name(entry.param)); });
 
 }  // namespace
 }  // namespace privacy_relay

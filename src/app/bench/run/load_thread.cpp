@@ -73,7 +73,8 @@ std::vector<std::string> get_controller_http_addresses(const Config& config) {
 
 LoadThread::LoadThread(const RunContext& context, const LoadPlan& plan, std::uint32_t shard_index,
                        std::uint32_t shard_count)
-    : loop_(context.cluster.get_plan().config.key_directory, Role::kClient) {
+    : loop_(context.cluster.get_plan().config.key_directory,
+            context.options.has_gateway_certificate ? Role::kGateway : Role::kClient) {
   const TokenAuthority& tokens = context.tokens;
   LoadOptions options{
       .start_time = context.start_time,

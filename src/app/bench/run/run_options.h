@@ -24,6 +24,7 @@ struct RunOptions {
   bool shows_progress = true;
   bool shares_controller_connections = false;
   bool shares_relay_connections = false;
+  bool has_gateway_certificate = false;  // Otherwise the load has none, like a phone.
   bool samples_worker_counters = true;
 
   std::vector<std::string> hosts = {"127.0.0.1"};

@@ -1,13 +1,12 @@
-// Times sealing and opening one message with libssl, and with the hand-written record layer that is kept
-// here. That layer is not in the product: see journal/tls-records.md. LD_LIBRARY_PATH selects the OpenSSL.
+// Times sealing and opening one message with libssl, and with the RecordLayer of links between nodes.
+// LD_LIBRARY_PATH selects the OpenSSL.
 #include <fmt/format.h>
 #include <openssl/crypto.h>
 
 #include <algorithm>
 
-#include "../frame_path/session_pair.h"
 #include "foundation/net/event_loop.h"
-#include "record_layer.h"
+#include "session_pair.h"
 
 namespace privacy_relay {
 namespace {
@@ -47,26 +46,18 @@ void print_times(const char* name, auto& sender, const auto& open_record) {
   }
 }
 
-void print_libssl_times() {
-  SessionPair sessions;
-  print_times("libssl", sessions.client, [&](ByteView& input, Buffer& plaintext) {
-    OutputCursor output{sessions.storage};
-    return sessions.server.open_record(input, plaintext, output);
-  });
-}
-
 }  // namespace
 }  // namespace privacy_relay
 
 int main() {
   using namespace privacy_relay;
   fmt::print("{}\n", OpenSSL_version(OPENSSL_VERSION));
-  print_libssl_times();
-  for (const auto& [name, library] : {std::pair("own records, OpenSSL's cipher", CipherLibrary::kOpenSsl),
-                                      std::pair("own records, libIPSec_MB", CipherLibrary::kFastest)}) {
-    RecordLayer sender(library, {});
-    RecordLayer receiver(library, {});
-    print_times(name, sender,
-                [&](ByteView& input, Buffer& plaintext) { return receiver.open_record(input, plaintext); });
+  for (const auto& [name, role] :
+       {std::pair("libssl", Role::kClient), std::pair("RecordLayer", Role::kRelay)}) {
+    SessionPair sessions(role);
+    print_times(name, sessions.client, [&](ByteView& input, Buffer& plaintext) {
+      OutputCursor output{sessions.storage};
+      return sessions.server.open_record(input, plaintext, output);
+    });
   }
 }
