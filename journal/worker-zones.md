@@ -19,6 +19,7 @@ None was measured: they differ in safety, not in cost.
 
 - **Two independent filters.** A relay's `WorkerDirectory` drops the workers of other pools, so no frame, retry or canary can select one, whatever the leader does. The leader places both relays of a stream in the pool that its assignment names.
 - **An omission fails closed.** With the table, a node without a listed zone does not start. A node with an older file is in the unnamed pool, which shares nothing with the named ones. Without the table, `worker --zone` is an error, because it would suggest a protection that does not exist.
+- **A relay checks the pool of each assignment.** The first version did not, and a test found that streams followed two relays that restarted at their addresses in another pool. The leader now also takes such a relay out of the placement.
 - A cluster of 02fe6bb has zones on relays only and no table, so it is one unnamed pool, as before.
 - A new leader knows only the total load of its predecessor. Every pool reserves the unreported part, for at most 5 s.
 

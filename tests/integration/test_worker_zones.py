@@ -67,9 +67,17 @@ def test_frames_stay_in_the_pool_of_their_zone_also_when_its_nodes_fail(start_cl
         relay.kill()
     result = cluster.run_command("publish", "--creator", 2, "--synthetic", "--zone", "east-1", check=False)
     assert result.returncode != 0 and "worker pool east" in result.stderr
+
+    # The stream's placement still names these addresses.
+    for relay in east_relays:
+        relay.start("--zone", "west")
+    for relay in east_relays:
+        relay.wait_until_ready()
+    wait_until(lambda: not cluster.find_leader().get_json("/v1/streams")["streams"], description="release")
     publisher.kill()
     assert count_frames([west_worker, unassigned_worker]) == 0
-    assert west_relay.get_metric("verified_frames_total") + west_relay.get_metric("black_frames_total") == 0
+    for relay in cluster.relays:
+        assert relay.get_metric("verified_frames_total") + relay.get_metric("black_frames_total") == 0
 
     start_stream(cluster, 3, "west")
     assert count_frames([west_worker]) >= 20

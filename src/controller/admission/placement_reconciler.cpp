@@ -3,6 +3,8 @@
 #include <tuple>
 #include <utility>
 
+#include "protocol/zone.h"
+
 namespace privacy_relay::controller {
 namespace {
 
@@ -18,6 +20,10 @@ bool is_available(const RelayAllocation* relay) {
 
 bool is_live(const RelayAllocation* relay) {
   return relay != nullptr && relay->node != nullptr && relay->node->is_live;
+}
+
+bool has_left_pool(const RelayAllocation* relay, const AdmittedStream& stream) {
+  return relay != nullptr && !may_carry_stream(relay->endpoint.worker_pool(), stream.get_worker_pool());
 }
 
 bool can_start_stream(const RelayAllocation& relay) {
@@ -222,9 +228,18 @@ void PlacementReconciler::check_standbys() {
 void PlacementReconciler::repair_streams() {
   detect_availability_changes();
   for (std::size_t count = 0; count < kMaxRepairCount && !repair_queue_.empty(); ++count) {
-    if (AdmittedStream* stream = table_.find_stream(repair_queue_.extract(repair_queue_.begin()).value())) {
-      repair_stream(*stream);
+    AdmittedStream* stream = table_.find_stream(repair_queue_.extract(repair_queue_.begin()).value());
+    if (stream == nullptr) {
+      continue;
     }
+    if (has_left_pool(stream->relays.primary, *stream)) {
+      lifetimes_.release_stream(*stream);  // The publisher's ticket readmits it.
+      continue;
+    }
+    if (has_left_pool(stream->relays.standby, *stream)) {
+      installer_.place_stream(*stream, {stream->relays.primary});
+    }
+    repair_stream(*stream);
   }
 }
 

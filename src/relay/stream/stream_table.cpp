@@ -8,6 +8,7 @@
 
 #include "protocol/codec.h"
 #include "protocol/stream_record.h"
+#include "protocol/zone.h"
 
 namespace privacy_relay::relay {
 namespace {
@@ -156,6 +157,10 @@ void StreamTable::assign_stream(const wire::AssignStream& request) {
   const wire::Assignment& assignment = request.assignment();
   if (!is_valid_rate(assignment.frames_per_second()) || !is_valid_rate(assignment.bytes_per_second())) {
     context_.metrics.malformed_controller_messages.Increment();
+    return;
+  }
+  // This relay has restarted in another pool, at an address that the placement still names.
+  if (!may_carry_stream(context_.options.endpoint.worker_pool(), assignment.worker_pool())) {
     return;
   }
   const auto [entry, is_new] = streams_.try_emplace(StreamId{assignment.placement().stream_id()}, context_,
