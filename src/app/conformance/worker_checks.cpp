@@ -75,7 +75,7 @@ class WorkerChecks {
         std::optional<PatchedFrame> patched = apply_patch(frame.input.view(), result.output.view());
         require(patched.has_value(), "the {}-byte patch is malformed or has a wrong hash",
                 result.output.size());
-        result.output = patched.value_or(PatchedFrame{}).frame;
+        result.output = patched ? patched->frame : Buffer{};
       }
       require(are_equal(result.output, frame.expected_output),
               "the result with status {} differs from the known answer", to_integer(result.header.status));

@@ -1,7 +1,5 @@
 #include "content/frame/patch.h"
 
-#include <absl/container/inlined_vector.h>
-
 #include <algorithm>
 #include <cstring>
 
@@ -9,11 +7,6 @@
 
 namespace privacy_relay {
 namespace {
-
-struct RegionHeader {
-  std::uint32_t offset;
-  std::uint32_t byte_count;
-};
 
 template <typename Value>
 std::uint8_t* write_value(std::uint8_t* position, const Value& value) {
@@ -36,7 +29,7 @@ std::optional<Buffer> create_patch(ByteView input, ByteView output) {
   if (input.size() != output.size()) {
     return std::nullopt;
   }
-  absl::InlinedVector<RegionHeader, 16> regions;
+  PatchRegions regions;
   std::size_t patch_size = sizeof(Hash128);
   // The frame's header and each of its tiles are compared as a whole.
   for (std::size_t offset = 0, end = kFrameHeaderBytes; offset < input.size();
@@ -47,7 +40,7 @@ std::optional<Buffer> create_patch(ByteView input, ByteView output) {
     }
     if (regions.empty() || regions.back().offset + regions.back().byte_count != offset) {
       regions.push_back({static_cast<std::uint32_t>(offset), 0});
-      patch_size += sizeof(RegionHeader);
+      patch_size += sizeof(PatchRegion);
     }
     regions.back().byte_count += byte_count;
     patch_size += byte_count;
@@ -57,7 +50,7 @@ std::optional<Buffer> create_patch(ByteView input, ByteView output) {
   }
   Buffer patch = Buffer::allocate(patch_size);
   std::uint8_t* position = write_value(patch.mutable_view().data(), compute_hash(output));
-  for (const RegionHeader& region : regions) {
+  for (const PatchRegion& region : regions) {
     position = std::copy_n(&output[region.offset], region.byte_count, write_value(position, region));
   }
   return patch;
@@ -69,11 +62,12 @@ std::optional<PatchedFrame> apply_patch(ByteView input, ByteView patch) {
   }
   const auto claimed_hash = consume_value<Hash128>(patch);
   Buffer frame = Buffer::copy_from(input);
+  PatchRegions regions;
   for (std::size_t end = 0; !patch.empty();) {
-    if (patch.size() < sizeof(RegionHeader)) {
+    if (patch.size() < sizeof(PatchRegion)) {
       return std::nullopt;
     }
-    const auto region = consume_value<RegionHeader>(patch);
+    const auto region = consume_value<PatchRegion>(patch);
     const std::size_t region_end = std::size_t{region.offset} + region.byte_count;
     if (region.byte_count == 0 || region.byte_count > patch.size() || region.offset < end ||
         region_end > input.size()) {
@@ -82,12 +76,13 @@ std::optional<PatchedFrame> apply_patch(ByteView input, ByteView patch) {
     std::memcpy(&frame.mutable_view()[region.offset], patch.data(), region.byte_count);
     patch = patch.subspan(region.byte_count);
     end = region_end;
+    regions.push_back(region);
   }
   const Hash128 hash = compute_hash(frame.view());
   if (hash != claimed_hash) {
     return std::nullopt;
   }
-  return PatchedFrame{std::move(frame), hash};
+  return PatchedFrame{std::move(frame), hash, std::move(regions)};
 }
 
 }  // namespace privacy_relay

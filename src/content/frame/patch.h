@@ -3,15 +3,24 @@
 // Regions are not empty, lie inside the output, and are in increasing order without overlap.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <optional>
 
 #include "foundation/base/buffer.h"
 
 namespace privacy_relay {
 
+struct PatchRegion {
+  std::uint32_t offset;
+  std::uint32_t byte_count;
+};
+using PatchRegions = absl::InlinedVector<PatchRegion, 8>;
+
 struct PatchedFrame {
   Buffer frame;
-  Hash128 hash;  // Computed from `frame`.
+  Hash128 hash;          // Computed from `frame`.
+  PatchRegions regions;  // All other bytes equal the input.
 };
 
 // Returns nullopt if the sizes differ, or if the patch would not be smaller than `output`.

@@ -7,13 +7,22 @@
 
 namespace privacy_relay::verify {
 
-ChangedRegions ChangedRegions::compare_tiles(ByteView input, ByteView output) {
+ChangedRegions ChangedRegions::compare_tiles(ByteView input, ByteView output,
+                                             const std::optional<PatchRegions>& patch_regions) {
   const Dimensions dimensions = parse_dimensions(input).value();
+  const PatchRegion whole_frame{0, static_cast<std::uint32_t>(input.size())};
+  std::span<const PatchRegion> candidates =
+      patch_regions ? std::span(*patch_regions) : std::span(&whole_frame, 1);
   ChangedRegions regions;
   for (std::uint16_t row = 0; row < dimensions.row_count; ++row) {
     const auto is_changed = [&](std::uint16_t column) {
       const std::size_t index = std::size_t{row} * dimensions.column_count + column;
-      return std::memcmp(get_tile(input, index).data(), get_tile(output, index).data(), kTileBytes) != 0;
+      const std::size_t offset = kFrameHeaderBytes + index * kTileBytes;
+      while (!candidates.empty() && candidates[0].offset + candidates[0].byte_count <= offset) {
+        candidates = candidates.subspan(1);
+      }
+      return !candidates.empty() && candidates[0].offset < offset + kTileBytes &&
+             std::memcmp(get_tile(input, index).data(), get_tile(output, index).data(), kTileBytes) != 0;
     };
     for (std::uint16_t column = 0; column < dimensions.column_count; ++column) {
       const std::uint16_t left = column;

@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <span>
 
-#include "foundation/base/types.h"
+#include "content/frame/patch.h"
 
 namespace privacy_relay::verify {
 
@@ -21,8 +21,9 @@ class ChangedRegions {
   };
   static constexpr std::size_t kMaxCount = 7;
 
-  // Requires two valid synthetic frames of equal dimensions.
-  [[nodiscard]] static ChangedRegions compare_tiles(ByteView input, ByteView output);
+  // Requires two valid synthetic frames of equal dimensions. With `patch_regions`, only their tiles are read.
+  [[nodiscard]] static ChangedRegions compare_tiles(ByteView input, ByteView output,
+                                                    const std::optional<PatchRegions>& patch_regions = {});
 
   // Beyond kMaxCount, the last rectangle grows to cover `rectangle`.
   void add_rectangle(const Rectangle& rectangle);

@@ -21,10 +21,10 @@ class CheckerVerifier : public TransformVerifier {
         !is_postcondition_met(verification, result.output)) {
       return reject_result(result);
     }
-    return {.frame = accept_output(
-                verification.binding, result.output,
-                ChangedRegions::compare_tiles(verification.payload.view(), result.output.view()),
-                result.output_hash)};
+    return {.frame = accept_output(verification.binding, result.output,
+                                   ChangedRegions::compare_tiles(verification.payload.view(),
+                                                                 result.output.view(), result.patch_regions),
+                                   result.output_hash)};
   }
 };
 

@@ -13,7 +13,10 @@ AttemptResult assemble_result(const ResultHeader& header, const Buffer& body, co
   if (!patched) {
     return {.binding = header.binding};
   }
-  return {.binding = header.binding, .output = std::move(patched->frame), .output_hash = patched->hash};
+  return {.binding = header.binding,
+          .output = std::move(patched->frame),
+          .output_hash = patched->hash,
+          .patch_regions = std::move(patched->regions)};
 }
 
 VerifiedFrame Verifier::accept_output(const Binding& binding, Buffer output, const ChangedRegions& regions,

@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "content/frame/patch.h"
 #include "content/verify/verified_frame.h"
 #include "foundation/base/face.h"
 
@@ -31,11 +32,12 @@ struct AttemptResult {
   ResultSource source;
   TimePoint start_time;                // When the attempt got a slot, on the relay's clock.
   std::optional<Hash128> output_hash;  // If the relay has computed it already.
+  std::optional<PatchRegions> patch_regions;
 };
 
-// Returns the output of a result with status kOk or kPatch, in the fields `binding`, `output` and
-// `output_hash`. An invalid patch yields an empty output, which no verifier accepts. `payload` is what the
-// worker received.
+// Returns the output of a result with status kOk or kPatch, in the fields `binding`, `output`,
+// `output_hash` and `patch_regions`. An invalid patch yields an empty output, which no verifier accepts.
+// `payload` is what the worker received.
 [[nodiscard]] AttemptResult assemble_result(const ResultHeader& header, const Buffer& body,
                                             const Buffer& payload);
 

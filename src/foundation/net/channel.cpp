@@ -154,7 +154,8 @@ void Channel::flush() {
   }
   for (int count = 0; count < kMaxWritesPerFlush && unsent_.empty() && send_queue_.get_byte_count() > 0;
        ++count) {
-    OutputCursor output{core_.output_scratch};
+    const auto send_record = [this](ByteView record) { transmit(record); };
+    OutputCursor output{.storage = core_.output_scratch, .send_only_record = send_record};
     if (!tls_->seal_records(send_queue_, output)) {
       end_output();
       break;

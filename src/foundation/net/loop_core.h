@@ -32,7 +32,7 @@ class LoopCore {
 
   [[nodiscard]] Channel& create_channel(Framing framing, std::string peer_address);
   [[nodiscard]] ChannelGroup& get_group(Role peer_role) {
-    return peer_role == Role::kClient ? clients_ : nodes_;
+    return peer_role == Role::kClient || peer_role == Role::kGateway ? clients_ : nodes_;
   }
   void set_coalescing_policy(const CoalescingPolicy& policy);
   // For one of `loop_count` loops that together serve a listener whose clients all stay anonymous.

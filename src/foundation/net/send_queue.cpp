@@ -1,9 +1,31 @@
 #include "foundation/net/send_queue.h"
 
 #include <algorithm>
+#include <array>
 #include <cstring>
+#include <utility>
 
 namespace privacy_relay {
+namespace {
+
+// The viewers of a stream queue the same payload, which is copied here once for all of them.
+struct Staging {
+  struct Fragment {
+    const std::uint8_t* source = nullptr;
+    std::size_t size = 0;
+    std::size_t offset = 0;
+    bool operator==(const Fragment&) const = default;
+  };
+
+  // Each push clears it. So a fragment that equals it was already queued during that copy, and has the same
+  // content.
+  Fragment largest_fragment;
+  std::array<std::uint8_t, SendQueue::kMaxTakenBytes> bytes{};
+};
+
+constinit thread_local Staging staging;
+
+}  // namespace
 
 void SendQueue::push_message(MessageType type, ByteView head, const Buffer& payload) {
   const MessageHeader header{.body_bytes = static_cast<std::uint32_t>(head.size() + payload.size()),
@@ -17,18 +39,27 @@ void SendQueue::push_message(MessageType type, ByteView head, const Buffer& payl
 
 void SendQueue::push_bytes(Buffer bytes) {
   if (!bytes.empty()) {
+    staging.largest_fragment = {};
     byte_count_ += bytes.size();
     segments_.push_back(std::move(bytes));
   }
 }
 
-void SendQueue::move_bytes(MutableByteView destination) {
-  while (!destination.empty()) {
-    const ByteView fragment = get_front().first(std::min(get_front().size(), destination.size()));
-    std::memcpy(destination.data(), fragment.data(), fragment.size());
-    destination = destination.subspan(fragment.size());
-    consume(fragment.size());
+ByteView SendQueue::take_bytes(std::size_t byte_count) {
+  const Staging::Fragment previous = std::exchange(staging.largest_fragment, {});
+  for (std::size_t offset = 0; offset < byte_count;) {
+    const ByteView source = get_front().first(std::min(get_front().size(), byte_count - offset));
+    const Staging::Fragment fragment{source.data(), source.size(), offset};
+    if (fragment != previous) {
+      std::ranges::copy(source, staging.bytes.begin() + offset);
+    }
+    if (fragment.size > staging.largest_fragment.size) {
+      staging.largest_fragment = fragment;
+    }
+    offset += source.size();
+    consume(source.size());
   }
+  return ByteView(staging.bytes).first(byte_count);
 }
 
 std::size_t SendQueue::count_record_bytes(std::size_t max_bytes) const {

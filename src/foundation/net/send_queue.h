@@ -9,11 +9,14 @@ namespace privacy_relay {
 // The plaintext that a connection has yet to encrypt. Payloads are shared, not copied.
 class SendQueue {
  public:
+  static constexpr std::size_t kMaxTakenBytes = std::size_t{16} << 10U;
+
   void push_message(MessageType type, ByteView head, const Buffer& payload);
   // Queues `bytes` without a message header.
   void push_bytes(Buffer bytes);
-  // Removes the first destination.size() bytes, which must not exceed get_byte_count().
-  void move_bytes(MutableByteView destination);
+  // Removes the first `byte_count` bytes, at most kMaxTakenBytes, and returns them in one piece. The result
+  // is valid until this thread's next call, on any queue.
+  [[nodiscard]] ByteView take_bytes(std::size_t byte_count);
 
   // Returns the size of the next TLS record: at most `max_bytes`, and without splitting a payload that fits
   // into the following record, because its receiver would have to copy it.

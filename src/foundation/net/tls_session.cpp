@@ -5,7 +5,6 @@
 #include <openssl/ssl.h>
 
 #include <algorithm>
-#include <array>
 #include <cstring>
 
 #include "foundation/net/record_layer.h"
@@ -38,12 +37,16 @@ const BIO_METHOD* TlsSession::get_bio_method() {
     });
     BIO_meth_set_write_ex(result, [](BIO* bio, const char* data, std::size_t size, std::size_t* byte_count) {
       OutputCursor* output = static_cast<TlsSession*>(BIO_get_data(bio))->output_;
+      *byte_count = size;
+      if (const auto send_record = std::exchange(output->send_only_record, std::nullopt)) {
+        (*send_record)({reinterpret_cast<const std::uint8_t*>(data), size});
+        return 1;
+      }
       if (size > output->get_free_space().size()) {
         return 0;
       }
       std::memcpy(output->get_free_space().data(), data, size);
       output->size += size;
-      *byte_count = size;
       return 1;
     });
     BIO_meth_set_ctrl(result,
@@ -175,14 +178,15 @@ bool TlsSession::seal_records(SendQueue& queue, OutputCursor& output) {
     records_->seal_records(queue, output);
     return true;
   }
-  // Joins a message's header and payload, and small messages, in one record.
-  thread_local std::array<std::uint8_t, kMaxContentBytes> staging;
+  if (queue.get_byte_count() > kMaxContentBytes || output.size > 0) {
+    output.send_only_record.reset();
+  }
   while (queue.get_byte_count() > 0 && output.get_free_space().size() >= kMinFreeBytes) {
-    const std::size_t content_bytes = std::min(queue.get_byte_count(), kMaxContentBytes);
-    queue.move_bytes(MutableByteView(staging).first(content_bytes));
+    // Joins a message's header and payload, and small messages, in one record.
+    const ByteView content = queue.take_bytes(std::min(queue.get_byte_count(), kMaxContentBytes));
     ByteView no_input;
     const int result = call_library(no_input, output, [&](SSL* session) {
-      return SSL_write(session, staging.data(), static_cast<int>(content_bytes));
+      return SSL_write(session, content.data(), static_cast<int>(content.size()));
     });
     if (result <= 0 || !update_keys_if_due(output)) {
       static_cast<void>(fail());

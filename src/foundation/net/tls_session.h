@@ -1,7 +1,9 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
 #include <openssl/bio.h>
 
+#include <optional>
 #include <string>
 
 #include "foundation/base/prefetch.h"
@@ -14,6 +16,8 @@ namespace privacy_relay {
 struct OutputCursor {
   MutableByteView storage;
   std::size_t size = 0;
+  // If it is set and the queue fits into one record of libssl, that goes here and is not copied to `storage`.
+  std::optional<absl::FunctionRef<void(ByteView)>> send_only_record;
 
   [[nodiscard]] MutableByteView get_free_space() const { return storage.subspan(size); }
   [[nodiscard]] ByteView get_content() const { return storage.first(size); }

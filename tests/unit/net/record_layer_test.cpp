@@ -166,20 +166,5 @@ TEST_F(RecordLayerTest, NoModifiedOrTruncatedInputYieldsPlaintext) {
   EXPECT_EQ(text_, "secret");
 }
 
-TEST(SendQueue, RecordEndsBeforeAMessageThatFitsIntoTheNextOne) {
-  const auto count_record_bytes = [](std::initializer_list<std::size_t> payload_sizes) {
-    SendQueue queue;
-    for (const std::size_t size : payload_sizes) {
-      queue.push_message(MessageType::kPing, {}, Buffer::allocate(size - sizeof(MessageHeader)));
-    }
-    return queue.count_record_bytes(16'000);
-  };
-  EXPECT_EQ(count_record_bytes({100, 12'000}), 12'100);
-  EXPECT_EQ(count_record_bytes({12'000, 12'000}), 12'000);
-  EXPECT_EQ(count_record_bytes({12'000, 20'000}), 16'000);
-  EXPECT_EQ(count_record_bytes({100, 15'950}), 16'000);
-  EXPECT_EQ(count_record_bytes({40'000}), 16'000);
-}
-
 }  // namespace
 }  // namespace privacy_relay

@@ -59,6 +59,14 @@ TEST(ChangedRegions, CoverRunsOfChangedTilesAndMergeTheExcess) {
   const std::vector<Rectangle> expected = {{0, 0, 1, 1}, {2, 0, 4, 1}, {0, 1, 1, 2}, {1, 2, 2, 3},
                                            {1, 3, 2, 4}, {1, 4, 2, 5}, {1, 5, 4, 9}};
   EXPECT_TRUE(std::ranges::equal(regions.get_rectangles(), expected));
+  // A patch may repeat unchanged bytes, and need not be aligned with the tiles.
+  const auto last_offset = static_cast<std::uint32_t>(input.size() - 1);
+  for (const PatchRegions& patch_regions :
+       {apply_patch(input.view(), create_patch(input.view(), output.view())->view())->regions,
+        PatchRegions{{0, 1}, {kFrameHeaderBytes + kTileBytes - 1, 25 * kTileBytes}, {last_offset, 1}}}) {
+    const ChangedRegions patched = ChangedRegions::compare_tiles(input.view(), output.view(), patch_regions);
+    EXPECT_TRUE(std::ranges::equal(patched.get_rectangles(), expected));
+  }
 }
 
 }  // namespace
