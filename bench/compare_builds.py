@@ -44,7 +44,8 @@ def list_costs(case: Case, result: RelayResult) -> list[float]:
 
 def print_summary(results: dict[str, list[RelayResult]]) -> None:
     costs = {name: [list_costs(CASES[name], run) for run in runs] for name, runs in results.items()}
-    medians = {name: list(map(statistics.median, zip(*runs))) for name, runs in costs.items()}
+    medians: dict[str, list[float]] = {name: [statistics.median(values) for values in zip(*runs)]
+                                       for name, runs in costs.items()}
     for name, runs in results.items():
         relay_costs = [run[0] for run in costs[name]]
         line = (f"{name}: {', '.join(f'{value:.1f}' for value in medians[name])} us "

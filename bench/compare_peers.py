@@ -91,7 +91,8 @@ def compare_with_cheapest_setup(arguments: argparse.Namespace) -> float:
 
 
 COMPARISONS: dict[str, Callable[[argparse.Namespace], float]] = {
-    "shared_ratio": partial(compare_with_pool, worker_count=6, bench_options=["--share-relay-connections"]),
+    "shared_ratio": partial(compare_with_pool, worker_count=6,
+                            bench_options=["--share-relay-connections", "--gateway-certificate"]),
     "pool_ratio": partial(compare_with_pool, worker_count=45),
     "ratio": compare_with_cheapest_setup}
 

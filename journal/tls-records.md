@@ -1,6 +1,6 @@
 # TLS records without SSL_read and SSL_write
 
-**The layer that this entry describes is no longer in the product.** The [last section](#settled-libssl-alone) says why.
+**The layer that this entry describes left the product**, as the [last section](#settled-libssl-alone) explains. It [returned between nodes](node-record-layer.md).
 
 ## Problem
 

@@ -12,9 +12,9 @@ namespace {
 constexpr Duration kLingerTimeout = 10s;
 // Bounds the time that one connection's backlog takes from an iteration.
 constexpr int kMaxWritesPerFlush = 4;
-// Nearly two full packets, so waiting would save little. Writing at once also finds the payloads in the CPU
-// cache, and lets a connection that carries many streams keep up however long the iteration takes.
-constexpr std::size_t kImmediateFlushBytes = std::size_t{112} << 10U;
+// Nearly all that one write takes. Writing at once finds the payloads in the CPU cache, and lets a connection
+// that carries many streams keep up however long the iteration takes.
+constexpr std::size_t kImmediateFlushBytes = std::size_t{224} << 10U;
 
 }  // namespace
 
