@@ -38,6 +38,15 @@ ScheduledFault create_fault(const bench::Event& event) {
   }
 }
 
+std::string describe_cell(const SimulatedCluster& cell) {
+  Duration busiest_time{};
+  for (const SimulatedNode& node : cell.get_nodes(NodeKind::kController)) {
+    busiest_time = std::max(busiest_time, node.runtime->get_processor().get_cpu_time());
+  }
+  return fmt::format("cell {}: {}; the busiest controller has used {:.1f} s\n",
+                     to_integer(cell.get_config().cell), cell.format_state(), to_seconds(busiest_time));
+}
+
 }  // namespace
 
 ScenarioRun::ScenarioRun(const bench::Scenario& scenario, const ScenarioOptions& options)
@@ -45,6 +54,10 @@ ScenarioRun::ScenarioRun(const bench::Scenario& scenario, const ScenarioOptions&
       options_(options),
       plan_(bench::create_load_plan(scenario)),
       network_(scenario.seed, options.network) {
+  for (std::uint32_t id = 1; id < options.cell_count; ++id) {
+    faces_.add_cell(other_cells_.emplace_back(
+        network_, scenario_, create_cell_config(options.config, CellId{id}, options.cell_count)));
+  }
   degrade_hosts();
 }
 
@@ -61,7 +74,8 @@ void ScenarioRun::degrade_hosts() {
 
 bench::PartialReport ScenarioRun::run_scenario() {
   if (!faces_.register_creators(network_, scenario_, plan_.get_creator_count()) ||
-      !cluster_.start_data_plane()) {
+      !cluster_.start_data_plane() ||
+      !std::ranges::all_of(other_cells_, &SimulatedCluster::start_data_plane)) {
     report_.failures.push_back("the cluster did not start: " + cluster_.format_state());
     return report_;
   }
@@ -74,6 +88,12 @@ bench::PartialReport ScenarioRun::run_scenario() {
                                      [this] { spdlog::info(cluster_.format_state()); });
   network_.run_for(scenario_.duration);
   probe_->record_totals();
+  if (!other_cells_.empty()) {
+    cell_summary_ = describe_cell(cluster_);
+    for (const SimulatedCluster& cell : other_cells_) {
+      cell_summary_ += describe_cell(cell);
+    }
+  }
   const TimePoint deadline = network_.now() + kLoadFinishTimeout;
   while (!std::ranges::all_of(loads_, &bench::Load::is_finished)) {
     if (network_.now() > deadline) {
@@ -102,7 +122,7 @@ void ScenarioRun::start_load() {
         bench::LoadOptions{.start_time = runtime.now(),
                            .shard_index = index,
                            .shard_count = shard_count,
-                           .controller_addresses = cluster_.get_config().get_controller_addresses(),
+                           .cells = cluster_.get_config().get_cell_addresses(),
                            .get_publish_token = get_token,
                            .get_subscribe_token = get_token,
                            .transform = cluster_.get_known_transform(),

@@ -16,6 +16,8 @@ namespace privacy_relay::simulation {
 struct ScenarioOptions {
   NetworkOptions network;
   Config config;
+  // Each cell has the scenario's nodes, and a share of its load. Events and the nodes' figures are of cell 0.
+  std::uint32_t cell_count = 1;
   bool shares_controller_connections = false;  // See bench::LoadOptions.
   double cpu_slowdown = 1;                     // Multiplies every CPU cost.
   // Each node loses a random fraction of its busy time in stalls, up to this.
@@ -33,6 +35,8 @@ class ScenarioRun {
 
   [[nodiscard]] SimulatedNetwork& get_network() { return network_; }
   [[nodiscard]] SimulatedCluster& get_cluster() { return cluster_; }
+  // One line for each cell, as of the end of the scenario's duration. Empty for a single cell.
+  [[nodiscard]] const std::string& get_cell_summary() const { return cell_summary_; }
   [[nodiscard]] const std::vector<SimulatedRuntime*>& get_load_hosts() const { return load_hosts_; }
   [[nodiscard]] const Metrics& get_metrics() const { return cluster_.get_metrics(); }
 
@@ -53,11 +57,14 @@ class ScenarioRun {
   bench::EventSelector selector_{scenario_};
   bench::PartialReport report_;
   SimulatedNetwork network_;
-  SimulatedCluster cluster_{network_, scenario_, options_.config};
+  SimulatedCluster cluster_{network_, scenario_,
+                            create_cell_config(options_.config, CellId{}, options_.cell_count)};
+  std::list<SimulatedCluster> other_cells_;
   SimulatedFaceClient faces_{cluster_};
   std::unique_ptr<ClusterProbe> probe_;
   std::vector<SimulatedRuntime*> load_hosts_;
   std::list<bench::Load> loads_;
+  std::string cell_summary_;
   int missing_store_vote_count_ = 0;
 };
 

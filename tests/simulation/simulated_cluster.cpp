@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "content/verify/create_verifiers.h"
+#include "controller/registry/shard_ownership.h"
 #include "protocol/relay_identity.h"
 
 namespace privacy_relay::simulation {
@@ -18,7 +19,26 @@ constexpr Duration kReadinessPollInterval = 100ms;
 constexpr Duration kMaxClockOffset = 1000h;
 constexpr std::size_t kKeyBytes = 32;
 
+std::string get_host_name(CellId cell, const std::string& name) {
+  return cell == CellId{} ? name : fmt::format("{}-{}", get_cell_name(cell), name);
+}
+
 }  // namespace
+
+Config create_cell_config(Config config, CellId cell, std::uint32_t cell_count) {
+  config.cell = cell;
+  for (std::uint32_t id = 0; id < cell_count; ++id) {
+    CellConfig other{.id = CellId{id}};
+    for (std::uint32_t index = 0; index < bench::kControllerCount; ++index) {
+      other.controllers.push_back(
+          {.address = get_host_name(other.id, fmt::format("controller-{}:1", index))});
+    }
+    if (other.id != cell) {
+      config.other_cells.push_back(std::move(other));
+    }
+  }
+  return config;
+}
 
 SimulatedCluster::SimulatedCluster(SimulatedNetwork& network, const bench::Scenario& scenario, Config config,
                                    ClusterLayout layout)
@@ -27,10 +47,14 @@ SimulatedCluster::SimulatedCluster(SimulatedNetwork& network, const bench::Scena
       layout_(std::move(layout)),
       config_(std::move(config)),
       transform_(Transform::load(config_.transforms.at(0))),
-      driver_(network.add_node("driver", Role::kClient)),
+      driver_(network.add_node(get_host_name(config_.cell, "driver"), Role::kClient)),
       store_(driver_) {
   config_.verifier = scenario.verifier;
   config_.worker = scenario.worker;
+  if (!config_.other_cells.empty()) {
+    store_.apply_transaction(
+        registry::encode_initial_shards(ShardTable::create_initial(config_.cell, config_.get_cell_ids())));
+  }
   for (const auto& [kind, role] :
        {std::pair(NodeKind::kWorker, Role::kWorker), std::pair(NodeKind::kRelay, Role::kRelay),
         std::pair(NodeKind::kController, Role::kController)}) {
@@ -47,7 +71,8 @@ SimulatedCluster::SimulatedCluster(SimulatedNetwork& network, const bench::Scena
 }
 
 SimulatedRuntime& SimulatedCluster::add_host(const std::string& name, Role role) {
-  return network_.add_node(name, role, Duration(driver_.generate_random() % kMaxClockOffset.count()));
+  return network_.add_node(get_host_name(config_.cell, name), role,
+                           Duration(driver_.generate_random() % kMaxClockOffset.count()));
 }
 
 bool SimulatedCluster::start_data_plane() {
@@ -164,6 +189,7 @@ void SimulatedCluster::start_process(NodeId id, SimulatedNode& node) {
                                 .controller_addresses = config_.get_controller_addresses(),
                                 .verifier = config_.verifier,
                                 .config = config_.relay};
+    options.cell = config_.cell;
     options.endpoint.set_address(node.address);
     options.endpoint.set_node_name(runtime.get_name());
     options.endpoint.set_failure_domain(failure_domain);

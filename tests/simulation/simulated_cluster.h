@@ -48,6 +48,9 @@ struct SimulatedNode {
   std::unique_ptr<controller::Controller> controller;
 };
 
+// Returns `config` for the SimulatedCluster that is `cell` in a balanced deployment of `cell_count` cells.
+[[nodiscard]] Config create_cell_config(Config config, CellId cell, std::uint32_t cell_count);
+
 class SimulatedCluster {
  public:
   // Starts the controllers. Only the cluster shape and [worker] table of `scenario` are used.

@@ -22,7 +22,8 @@ void SimulatedFaceClient::write_face(CreatorId creator, std::string reference,
                   .reference = std::move(reference),
                   .expected_version = expected_version.value_or(acknowledged_versions_[creator]),
                   .request_id = std::to_string(++write_count_)};
-  start_call({.execute =
+  start_call({.creator = creator,
+              .execute =
                   [write = std::move(write)](registry::Registry& registry, FaceResultCallback on_attempt) {
                     registry.write_face(write, std::move(on_attempt));
                   },
@@ -34,7 +35,8 @@ void SimulatedFaceClient::write_face(CreatorId creator, std::string reference,
 }
 
 void SimulatedFaceClient::read_face(CreatorId creator, FaceResultCallback on_result) {
-  start_call({.execute =
+  start_call({.creator = creator,
+              .execute =
                   [creator](registry::Registry& registry, FaceResultCallback on_attempt) {
                     registry.read_face(creator, std::move(on_attempt));
                   },
@@ -72,7 +74,8 @@ void SimulatedFaceClient::start_call(Call call) {
 void SimulatedFaceClient::start_attempt(const std::shared_ptr<Call>& call) {
   const std::uint32_t attempt_count = ++call->attempt_count;
   call->controller_index = (call->controller_index + 1) % bench::kControllerCount;
-  SimulatedNode& node = cluster_.get_node({NodeKind::kController, call->controller_index});
+  SimulatedCluster& cell = *cells_.at(to_integer(get_default_cell(get_shard(call->creator), cell_ids_)));
+  SimulatedNode& node = cell.get_node({NodeKind::kController, call->controller_index});
   schedule_retry(call, attempt_count, node.controller ? kSilenceTimeout : kRetryDelay);
   node.runtime->post_task(kRequestLatency, [this, call, attempt_count, &node] {
     if (!node.controller) {

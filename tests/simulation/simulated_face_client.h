@@ -13,8 +13,6 @@ namespace privacy_relay::registry {
 class Registry;
 }
 
-namespace privacy_relay {}
-
 namespace privacy_relay::simulation {
 
 // A call is repeated on the next controller after kUnavailable or silence, until it has a definite result.
@@ -22,6 +20,9 @@ namespace privacy_relay::simulation {
 class SimulatedFaceClient : public bench::FaceApi {
  public:
   explicit SimulatedFaceClient(SimulatedCluster& cluster) : cluster_(cluster) {}
+
+  // Adds the next cell. Each call goes to its creator's default cell.
+  void add_cell(SimulatedCluster& cell) { cells_.push_back(&cell); }
 
   // Writes to one creator must not overlap. This client is the only writer, so kConflict means that the
   // registry lost an acknowledged write or applied one twice.
@@ -35,6 +36,7 @@ class SimulatedFaceClient : public bench::FaceApi {
 
  private:
   struct Call {
+    CreatorId creator{};
     std::function<void(registry::Registry&, FaceResultCallback)> execute;
     FaceResultCallback on_result;  // Null once the call has completed.
     Duration cpu_cost{};
@@ -47,6 +49,8 @@ class SimulatedFaceClient : public bench::FaceApi {
   void schedule_retry(const std::shared_ptr<Call>& call, std::uint32_t attempt_count, Duration delay);
 
   SimulatedCluster& cluster_;
+  std::vector<SimulatedCluster*> cells_ = {&cluster_};
+  std::vector<CellId> cell_ids_ = cluster_.get_config().get_cell_ids();
   absl::flat_hash_map<CreatorId, FaceVersion> acknowledged_versions_;
   std::uint64_t write_count_ = 0;
   bool is_importing_ = false;  // An import carries many faces in one request.

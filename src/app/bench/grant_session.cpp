@@ -5,7 +5,7 @@
 namespace privacy_relay::bench {
 
 GrantSession::GrantSession(LoadContext& context, const StreamGroup& group, const PlannedSession& session)
-    : controllers_(context.runtime, context.options.controller_addresses) {
+    : controllers_(context.runtime, context.options.cells) {
   const CreatorId creator = get_creator_id(session.creator_index);
   wire::AdmitRequest request;
   request.set_token(context.options.get_publish_token(creator));

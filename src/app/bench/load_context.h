@@ -26,7 +26,7 @@ struct LoadOptions {
   TimePoint start_time;  // Time 0 of the scenario.
   std::uint32_t shard_index = 0;
   std::uint32_t shard_count = 1;
-  std::vector<std::string> controller_addresses;
+  std::vector<CellAddresses> cells;
   TokenProvider get_publish_token;
   TokenProvider get_subscribe_token;
   KnownTransform transform = KnownTransform::kStandIn;
@@ -60,7 +60,7 @@ struct LoadContext {
   }
   // Returns a session for one publisher or viewer.
   [[nodiscard]] std::shared_ptr<ControllerSession> create_controller_session() const {
-    return std::make_shared<ControllerSession>(runtime, options.controller_addresses);
+    return std::make_shared<ControllerSession>(runtime, options.cells);
   }
   // `start` is that of the session that has just got its grant.
   void record_admission(Duration start) {

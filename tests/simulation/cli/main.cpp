@@ -92,7 +92,7 @@ bool run_scenario_file(const Arguments& arguments) {
   report["is_simulated"] = true;
   std::cout << fmt::format("simulated: seed={}  events={}\n", scenario.seed,
                            run.get_network().get_event_count())
-            << bench::format_summary(report) << std::flush;
+            << run.get_cell_summary() << bench::format_summary(report) << std::flush;
   write_file(arguments.report_path, report.dump(1));
   write_file(arguments.metrics_path, run.get_metrics().serialize());
   return report.at("passed");
@@ -131,6 +131,10 @@ int run_command(int argument_count, char** argument_values) {
       ->needs(scenario);
   app.add_option("--scale", arguments.scale, "Multiplies the numbers of nodes, streams and writes")
       ->check(CLI::PositiveNumber)
+      ->needs(scenario);
+  app.add_option("--cells", arguments.options.cell_count,
+                 "Cells, each with the scenario's nodes, share its load")
+      ->check(CLI::Range(1U, kMaxCellCount))
       ->needs(scenario);
   app.add_option("--latency-ms", arguments.latency_ms, "One-way latency; jitter adds up to half of it")
       ->check(CLI::PositiveNumber)

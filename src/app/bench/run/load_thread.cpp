@@ -80,7 +80,7 @@ LoadThread::LoadThread(const RunContext& context, const LoadPlan& plan, std::uin
       .start_time = context.start_time,
       .shard_index = shard_index,
       .shard_count = shard_count,
-      .controller_addresses = context.cluster.get_plan().config.get_controller_addresses(),
+      .cells = context.cluster.get_plan().config.get_cell_addresses(),
       .get_publish_token =
           [&tokens](CreatorId creator) {
             return tokens.issue_token(Action::kPublish, creator, kTokenLifetime);
