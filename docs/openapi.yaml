@@ -3,8 +3,9 @@ info:
   title: privacy-relay controller API
   version: '1'
   description: >-
-    Served over HTTPS at each controller's http_address. Any controller answers every operation except
-    listStreams. Identifiers and versions are 64-bit, so they are decimal strings. Pool capacity and load
+    Served over HTTPS at each controller's http_address. Any controller of any cell answers every operation except
+    listStreams of one cell. A forwarded response names the cell that served it in the header privacy-relay-cell.
+    Identifiers and versions are 64-bit, so they are decimal strings. Pool capacity and load
     are in dispatches per second. Any request can also get an Error with the status 400, 408, 413, 415, 417,
     431 or 501 if it is not valid HTTP/1.1 or exceeds a limit of security.md, or 503 if too many are in progress.
 servers:
@@ -45,6 +46,8 @@ paths:
                     targets: {type: array, items: {type: string}}
                     labels: {type: object, required: [role], properties: {role: {type: string}}}
   /v1/overview:
+    parameters:
+      - {$ref: '#/components/parameters/cell'}
     get:
       operationId: getOverview
       summary: Give the cluster's verdict and its causes
@@ -65,6 +68,7 @@ paths:
     parameters:
       - {name: role, in: path, required: true, schema: {enum: [relay, worker]}}
       - {name: name, in: path, required: true, schema: {type: string}}
+      - {$ref: '#/components/parameters/cell'}
     delete:
       operationId: forgetMissingNode
       summary: Stop reporting a node that was removed on purpose
@@ -96,6 +100,9 @@ paths:
             application/json:
               schema: {$ref: '#/components/schemas/Error'}
   /v1/workers:
+    parameters:
+      - {$ref: '#/components/parameters/cell'}
+      - {$ref: '#/components/parameters/partial'}
     get:
       operationId: listWorkers
       summary: List the connected workers
@@ -107,7 +114,11 @@ paths:
               schema: {$ref: '#/components/schemas/WorkerList'}
         '401': {$ref: '#/components/responses/MissingToken'}
         '403': {$ref: '#/components/responses/DeniedToken'}
+        '503': {$ref: '#/components/responses/Unavailable'}
   /v1/relays:
+    parameters:
+      - {$ref: '#/components/parameters/cell'}
+      - {$ref: '#/components/parameters/partial'}
     get:
       operationId: listRelays
       summary: List the connected relay event loops
@@ -119,7 +130,11 @@ paths:
               schema: {$ref: '#/components/schemas/RelayList'}
         '401': {$ref: '#/components/responses/MissingToken'}
         '403': {$ref: '#/components/responses/DeniedToken'}
+        '503': {$ref: '#/components/responses/Unavailable'}
   /v1/overrides:
+    parameters:
+      - {$ref: '#/components/parameters/cell'}
+      - {$ref: '#/components/parameters/partial'}
     get:
       operationId: listOverrides
       summary: List the overrides in force
@@ -128,6 +143,10 @@ paths:
           in: query
           description: Waits for the store, so that the list includes every acknowledged change
           schema: {const: true}
+        - name: creator
+          in: query
+          description: Lists only the cell of this creator
+          schema: {$ref: '#/components/schemas/Decimal'}
         - name: complete
           in: query
           description: Like linearizable, and first waits for a relay's next message, so that the list includes every direct force-black
@@ -175,6 +194,9 @@ paths:
             schema: {$ref: '#/components/schemas/ShardOwners'}
       responses: *shard_responses
   /v1/streams:
+    parameters:
+      - {$ref: '#/components/parameters/cell'}
+      - {$ref: '#/components/parameters/partial'}
     get:
       operationId: listStreams
       summary: List the admitted streams, oldest first
@@ -191,6 +213,7 @@ paths:
         '401': {$ref: '#/components/responses/MissingToken'}
         '403': {$ref: '#/components/responses/DeniedToken'}
         '421': {$ref: '#/components/responses/NotLeader'}
+        '503': {$ref: '#/components/responses/Unavailable'}
   /v1/creators/{creator}/streams:
     parameters:
       - {$ref: '#/components/parameters/creator'}
@@ -299,6 +322,7 @@ paths:
   /v1/workers/{name}/quarantine:
     parameters:
       - {$ref: '#/components/parameters/name'}
+      - {$ref: '#/components/parameters/cell'}
     put:
       operationId: quarantineWorker
       summary: Keep a worker in quarantine
@@ -328,6 +352,7 @@ paths:
   /v1/workers/{name}/drain:
     parameters:
       - {$ref: '#/components/parameters/name'}
+      - {$ref: '#/components/parameters/cell'}
     put:
       operationId: drainWorker
       summary: Send a worker no new frames
@@ -357,6 +382,7 @@ paths:
   /v1/relays/{name}/drain:
     parameters:
       - {$ref: '#/components/parameters/name'}
+      - {$ref: '#/components/parameters/cell'}
     put:
       operationId: drainRelay
       summary: Move every stream off a relay
@@ -550,6 +576,16 @@ components:
       schema: {type: integer}
     creator: {name: creator, in: path, required: true, schema: {$ref: '#/components/schemas/Decimal'}}
     name: {name: name, in: path, required: true, description: The node's --name, schema: {type: string}}
+    cell:
+      name: cell
+      in: query
+      description: Selects one cell. Without it, a list covers every cell, and a node is searched in all; a name that several have gets 409.
+      schema: {type: integer}
+    partial:
+      name: partial
+      in: query
+      description: Names a cell that does not answer in missing_cells, instead of failing with 503
+      schema: {const: true}
     expectedVersion:
       name: expected_version
       in: query
@@ -579,7 +615,7 @@ components:
       in: query
       required: true
       description: The version in GET /v1/overrides, or an undo_version. It keeps a delayed removal from undoing a later override.
-      schema: {$ref: '#/components/schemas/Decimal'}
+      schema: {$ref: '#/components/schemas/OverrideVersion'}
   requestBodies:
     Face:
       description: >-
@@ -684,6 +720,15 @@ components:
             cell: {type: integer}
             states: {type: array, items: {enum: [foreign, served]}}
     Decimal: {type: string, pattern: '^[0-9]+$'}
+    OverrideVersion:
+      description: With several cells, a list of CELL:VERSION
+      type: string
+      pattern: '^([0-9]+|[0-9]+:[0-9]+(,[0-9]+:[0-9]+)*)?$'
+    Cell: {type: integer, description: Present in a list of several cells}
+    MissingCells:
+      description: Present in a list of several cells. Their items are lacking.
+      type: array
+      items: {type: object, required: [cell, error]}
     OverrideKind: {enum: [force-black, quarantine-worker, drain-worker, drain-relay]}
     Error:
       type: object
@@ -699,6 +744,8 @@ components:
         ready_relay_count, relay_count, stream_count, shed_stream_count, capacity, admission_limit,
         admitted_load, registry]
       properties:
+        cell: {type: integer}
+        cell_ids: {type: array, items: {type: integer}, description: The cells in this controller's configuration}
         is_leader: {type: boolean}
         term: {type: integer}
         store_error: {type: string, description: Empty while the store answers this controller}
@@ -729,6 +776,7 @@ components:
       additionalProperties: false
       required: [workers]
       properties:
+        missing_cells: {$ref: '#/components/schemas/MissingCells'}
         workers: {type: array, items: {$ref: '#/components/schemas/Worker'}}
     Worker:
       type: object
@@ -736,6 +784,7 @@ components:
       required: [name, state, address, failure_domain, slot_count, capacity, quarantine_count,
         quarantine_cause]
       properties:
+        cell: {$ref: '#/components/schemas/Cell'}
         name: {type: string}
         state: {enum: [probation, healthy, quarantined, draining]}
         address: {type: string}
@@ -749,6 +798,7 @@ components:
       additionalProperties: false
       required: [relays]
       properties:
+        missing_cells: {$ref: '#/components/schemas/MissingCells'}
         relays: {type: array, items: {$ref: '#/components/schemas/Relay'}}
     Relay:
       type: object
@@ -757,6 +807,7 @@ components:
         standby_stream_count, subscriber_count, verified_frame_count, black_frame_count, p50_delay_ms,
         p99_delay_ms, is_ejected, canary_delay_ms]
       properties:
+        cell: {$ref: '#/components/schemas/Cell'}
         node_name: {type: string}
         address: {type: string}
         failure_domain: {type: string}
@@ -776,6 +827,7 @@ components:
       additionalProperties: false
       required: [streams, next_after]
       properties:
+        missing_cells: {$ref: '#/components/schemas/MissingCells'}
         streams: {type: array, items: {$ref: '#/components/schemas/Stream'}}
         next_after: {type: [string, 'null'], description: Null on the last page}
     Stream:
@@ -784,6 +836,7 @@ components:
       required: [stream_id, creator_id, primary, standby, frames_per_second, bytes_per_second, is_active,
         is_shed, is_forced_black]
       properties:
+        cell: {$ref: '#/components/schemas/Cell'}
         stream_id: {$ref: '#/components/schemas/Decimal'}
         creator_id: {$ref: '#/components/schemas/Decimal'}
         primary: {type: string}
@@ -910,6 +963,11 @@ components:
       required: [verdict, findings, controller_index, admission, frames, controllers, store, missing_nodes, streams,
                  relay_streams]
       properties:
+        cells:
+          description: Present with several cells. The verdict is null if the cell has not answered.
+          type: array
+          items: {type: object, required: [cell, verdict, admission]}
+        missing_cells: {$ref: '#/components/schemas/MissingCells'}
         verdict: {$ref: '#/components/schemas/Verdict'}
         findings:
           type: array
@@ -919,7 +977,7 @@ components:
             required: [severity, text]
             properties:
               severity: {$ref: '#/components/schemas/Verdict'}
-        controller_index: {type: integer, description: The controller whose view this is}
+        controller_index: {type: [integer, 'null'], description: The controller whose view this is}
         admission:
           type: [object, 'null']
           description: Null without a leader
@@ -961,7 +1019,8 @@ components:
       additionalProperties: false
       required: [overrides, version]
       properties:
-        version: {$ref: '#/components/schemas/Decimal'}
+        missing_cells: {$ref: '#/components/schemas/MissingCells'}
+        version: {$ref: '#/components/schemas/OverrideVersion'}
         overrides: {type: array, items: {$ref: '#/components/schemas/Override'}}
         is_complete:
           type: boolean
@@ -977,6 +1036,8 @@ components:
       additionalProperties: false
       required: [kind, target]
       properties:
+        version: {$ref: '#/components/schemas/OverrideVersion', description: That of its cell}
+        cell: {$ref: '#/components/schemas/Cell'}
         kind: {$ref: '#/components/schemas/OverrideKind'}
         target: {type: string}
     OverrideChange:

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "controller/events/record_events.h"
+#include "controller/frontend/cell_router.h"
 #include "controller/session.h"
 #include "controller/streams/history_eraser.h"
 #include "protocol/controller_links.h"
@@ -63,9 +64,11 @@ class Controller::Implementation {
         placement_service_(election_, leader_, registry_, records_, stream_ends_, locator_, counters_,
                            get_frame_format(config.verifier), options.ticket_key),
         queue_({runtime, election_, leader_, placement_service_, forwarder_, counters_}, metrics),
+        cell_router_(
+            runtime, config, [this] { return registry_.find_shard_map(); }, metrics),
         request_authorizer_(authorizer, options.ticket_key, counters_),
         frontend_({runtime, request_authorizer_,
-                   [this](ClientRequest request) { queue_.add_request(std::move(request)); },
+                   [this](ClientRequest request) { submit_request(std::move(request)); },
                    [](const ClientFrontend::Task& task) { task(); }},
                   metrics),
         context_{runtime,
@@ -169,6 +172,12 @@ class Controller::Implementation {
     }
   }
 
+  void submit_request(ClientRequest request) {
+    if (!cell_router_.route_request(request)) {
+      queue_.add_request(std::move(request));
+    }
+  }
+
   void run_housekeeping() {
     capacities_.update(runtime_.now(), health_.get_membership());
     if (leader_ && !election_.is_sole_leader()) {
@@ -201,6 +210,7 @@ class Controller::Implementation {
   RequestCounters counters_;
   PlacementService placement_service_;
   AdmissionQueue queue_;
+  CellRouter cell_router_;
   RequestAuthorizer request_authorizer_;
   ClientFrontend frontend_;
   SessionContext context_;
@@ -220,7 +230,7 @@ void Controller::add_connection(std::unique_ptr<Connection> connection) {
 }
 
 void Controller::submit_request(ClientRequest request) {
-  implementation_->queue_.add_request(std::move(request));
+  implementation_->submit_request(std::move(request));
 }
 
 RequestAuthorizer& Controller::get_request_authorizer() {
@@ -280,6 +290,14 @@ std::vector<StreamSummary> Controller::list_streams(StreamId after, std::size_t 
 
 registry::Registry& Controller::get_registry() {
   return implementation_->registry_;
+}
+
+CellRouter& Controller::get_cell_router() {
+  return implementation_->cell_router_;
+}
+
+const std::vector<CellAddresses>& Controller::get_cell_http_addresses() const {
+  return implementation_->cell_router_.get_http_addresses();
 }
 
 Overrides& Controller::get_overrides() {

@@ -21,6 +21,7 @@ class Registry;
 
 namespace privacy_relay::controller {
 
+class CellRouter;
 struct ClientRequest;
 class Overrides;
 class RequestAuthorizer;
@@ -75,6 +76,9 @@ class Controller {
   [[nodiscard]] std::vector<StreamSummary> list_streams(StreamId after, std::size_t limit) const;
 
   [[nodiscard]] registry::Registry& get_registry();
+  [[nodiscard]] CellRouter& get_cell_router();
+  // Of every cell. They change when the configuration is reloaded.
+  [[nodiscard]] const std::vector<CellAddresses>& get_cell_http_addresses() const;
   [[nodiscard]] Overrides& get_overrides();
   [[nodiscard]] StreamRecords& get_stream_records();
 

@@ -78,7 +78,7 @@ Enroller::Enroller(EventLoop& loop, HttpServer& server, const Config& config, st
                    const Metrics& metrics)
     : loop_(loop),
       metrics_(metrics),
-      controllers_(loop, config.get_controller_http_addresses()),
+      controllers_(loop, config.get_cell_http_addresses()),
       expiry_timer_(loop, 1s,
                     [this] {
                       std::erase_if(recent_references_,

@@ -36,7 +36,7 @@ struct GatewayContext {
   prometheus::Histogram& mask_delay;
   prometheus::Counter& thumbnail_bytes;
   EmbedderPool embedders{config};
-  ControllerSession controllers{loop, config.get_controller_addresses()};
+  ControllerSession controllers{loop, config.get_cell_addresses()};
   SharedConnections relay_connections{loop};
   Subscriber subscriber{loop, controllers, create_token_provider(Action::kSubscribe)};
 

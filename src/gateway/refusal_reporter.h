@@ -11,7 +11,7 @@ namespace privacy_relay::gateway {
 class RefusalReporter {
  public:
   RefusalReporter(EventLoop& loop, const Config& config)
-      : loop_(loop), controllers_(loop, config.get_controller_http_addresses()) {}
+      : loop_(loop), controllers_(loop, config.get_cell_http_addresses()) {}
 
   void report_refusal(CreatorId creator, const std::string& cause) {
     // The leader has reported those.

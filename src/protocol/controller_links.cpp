@@ -1,5 +1,7 @@
 #include "protocol/controller_links.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -66,7 +68,12 @@ class ControllerLinks::Link : public ConnectionHandler {
     }
   }
 
-  void on_closed(Connection& /*connection*/, const std::string& /*reason*/) override { schedule_reconnect(); }
+  void on_closed(Connection& /*connection*/, const std::string& reason) override {
+    if (!is_reported_up_ && std::exchange(connection_error_, reason) != reason) {
+      spdlog::info("cannot connect to the controller at {}: {}", address_, reason);
+    }
+    schedule_reconnect();
+  }
 
   void on_timer() {
     if (is_reported_up_) {
@@ -93,6 +100,7 @@ class ControllerLinks::Link : public ConnectionHandler {
   std::unique_ptr<Connection> connection_;
   Backoff backoff_{kMinReconnectDelay, kMaxReconnectDelay};
   bool is_reported_up_ = false;
+  std::string connection_error_;  // The last one that was logged.
 };
 
 ControllerLinks::ControllerLinks(Runtime& runtime, const std::vector<std::string>& addresses, Message hello)

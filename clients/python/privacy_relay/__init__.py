@@ -1,6 +1,6 @@
 """asyncio client of privacy-relay. It implements protocol.md and backend-api.md."""
 from .backend import Audit, CreatorStreams, StreamInfo
-from .cluster import Cluster, Token
+from .cluster import Cell, Cluster, Token
 from .errors import (ApiError, ClientError, ErrorCode, FaceError, RefusalError, RelayError,
                      VersionConflictError, WebhookError)
 from .faces import Face, FaceRegistry, Guest
@@ -10,8 +10,8 @@ from .subscriber import Subscriber
 from .webhooks import Event, verify_webhook
 
 __all__ = [
-    "ApiError", "Audit", "BlackReason", "ClientError", "Cluster", "CreatorStreams", "ErrorCode", "Event",
-    "Face", "FaceError", "FaceRegistry", "Frame", "Guest", "Publisher", "RefusalError", "RelayError",
+    "ApiError", "Audit", "BlackReason", "Cell", "ClientError", "Cluster", "CreatorStreams", "ErrorCode",
+    "Event", "Face", "FaceError", "FaceRegistry", "Frame", "Guest", "Publisher", "RefusalError", "RelayError",
     "StreamInfo", "Subscriber", "Token", "VersionConflictError", "WebhookError", "encode_frame",
     "verify_webhook",
 ]

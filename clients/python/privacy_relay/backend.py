@@ -42,8 +42,9 @@ class CreatorStreams:
     """The streams of one creator. Requests are retried across controllers for `timeout` seconds."""
 
     def __init__(self, cluster: Cluster, creator_id: int, token: Token, *, timeout: float = 30) -> None:
-        self._session = ApiSession(cluster, cluster.http_addresses, "controller", token, timeout)
-        self._path = f"/v1/creators/{validate_creator_id(creator_id)}"
+        self._session = ApiSession(cluster, cluster.list_http_addresses(validate_creator_id(creator_id)),
+                                   "controller", token, timeout)
+        self._path = f"/v1/creators/{creator_id}"
 
     async def list_streams(self) -> list[StreamInfo]:
         """Return the last 8 streams, the newest first."""

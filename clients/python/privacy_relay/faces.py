@@ -44,9 +44,10 @@ class FaceRegistry:
     def __init__(self, cluster: Cluster, creator_id: int, token: Token, *, timeout: float = 30) -> None:
         if not cluster.http_addresses:
             raise ValueError("cluster.http_addresses is empty")
-        self._session = ApiSession(cluster, cluster.http_addresses, "controller", token, timeout)
+        self._session = ApiSession(cluster, cluster.list_http_addresses(validate_creator_id(creator_id)),
+                                   "controller", token, timeout)
         self._enrollers = ApiSession(cluster, cluster.enroller_addresses, "enroller", token, timeout)
-        self._path = f"/v1/faces/{validate_creator_id(creator_id)}"
+        self._path = f"/v1/faces/{creator_id}"
 
     async def register_face(self, reference: bytes, *, expected_version: int | None = None) -> int:
         """Return the new version. Every frame ingested from now on uses it or is black."""

@@ -60,33 +60,67 @@ Json fetch_collection(AdminClient& client, const std::string& collection, std::s
   }
 }
 
+struct CellRecords {
+  Json records;
+  std::string warning;
+};
+
+CellRecords fetch_records(AdminClient& client, const std::string& collection) {
+  if (collection != "overrides") {
+    return {fetch_collection(client, collection, "")};
+  }
+  try {
+    return {fetch_collection(client, collection, "?linearizable=true&complete=true")};
+  } catch (const std::runtime_error& error) {
+    return {fetch_collection(client, collection, ""),
+            fmt::format("this list may be out of date: {}", error.what())};
+  }
+}
+
+// It prints what the cells that answer have, and then throws if that may be incomplete.
+void print_collection(const AdminFlags& flags, const std::string& collection,
+                      std::vector<std::string> columns) {
+  auto results =
+      start_for_cells(flags, [collection](AdminClient& client) { return fetch_records(client, collection); });
+  Json records = Json::array();
+  std::vector<std::string> warnings;
+  if (results.size() == 1) {
+    CellRecords result = results.begin()->second.get();
+    records = std::move(result.records);
+    warnings.push_back(result.warning);
+  } else {
+    columns.insert(columns.begin(), "cell");
+    for (auto& [cell, future] : results) {
+      try {
+        CellRecords result = future.get();
+        for (Json& record : result.records) {
+          record["cell"] = cell;
+          records.push_back(std::move(record));
+        }
+        if (!result.warning.empty()) {
+          warnings.push_back(fmt::format("cell {}: {}", to_integer(cell), result.warning));
+        }
+      } catch (const std::runtime_error& error) {
+        warnings.push_back(fmt::format("this list lacks cell {}: {}", to_integer(cell), error.what()));
+      }
+    }
+  }
+  if (flags.prints_json) {
+    fmt::print("{}\n", records.dump(2));
+  } else {
+    print_table(records, columns);
+  }
+  if (const std::string text = fmt::format("{}", fmt::join(warnings, "\n")); !text.empty()) {
+    throw std::runtime_error(text);
+  }
+}
+
 void add_list_command(CLI::App& admin, const std::string& collection,
                       const std::vector<std::string>& columns) {
   const auto flags = std::make_shared<AdminFlags>();
   CLI::App& command = *admin.add_subcommand(collection, "List the " + collection);
   add_admin_flags(command, *flags);
-  command.callback([flags, collection, columns] {
-    AdminClient client(*flags);
-    const auto print_records = [&](const Json& records) {
-      if (flags->prints_json) {
-        fmt::print("{}\n", records.dump(2));
-      } else {
-        print_table(records, columns);
-      }
-    };
-    const std::string query = collection == "overrides" ? "?linearizable=true&complete=true" : "";
-    Json records;
-    try {
-      records = fetch_collection(client, collection, query);
-    } catch (const std::runtime_error& error) {
-      if (query.empty()) {
-        throw;
-      }
-      print_records(fetch_collection(client, collection, ""));
-      throw std::runtime_error(fmt::format("this list may be out of date: {}", error.what()));
-    }
-    print_records(records);
-  });
+  command.callback([flags, collection, columns] { print_collection(*flags, collection, columns); });
 }
 
 struct OverrideFlags : AdminFlags {
@@ -108,10 +142,17 @@ void change_override(const OverrideFlags& flags, const controller::OverrideResou
   }
   Config config = load_config(flags.config_path);
   std::ranges::copy(flags.relay_addresses, std::back_inserter(config.relay_addresses));
-  std::ranges::copy(directory::list_local_relay_addresses(config.state_directory),
-                    std::back_inserter(config.relay_addresses));
+  for (const CellId cell : config.get_cell_ids()) {
+    const Config cell_config = config.select_cell(cell);
+    if (cell != config.cell) {
+      std::ranges::copy(cell_config.relay_addresses, std::back_inserter(config.relay_addresses));
+    }
+    std::ranges::copy(directory::list_local_relay_addresses(cell_config.state_directory),
+                      std::back_inserter(config.relay_addresses));
+  }
   OverrideClient client(config, get_admin_token(flags, config),
-                        std::chrono::ceil<Duration>(std::chrono::duration<double>(flags.timeout_seconds)));
+                        std::chrono::ceil<Duration>(std::chrono::duration<double>(flags.timeout_seconds)),
+                        config.other_cells.empty() ? std::nullopt : flags.cell);
   const std::string path =
       fmt::format("/v1/{}/{}/{}", resource.collection, encode_path_segment(target), resource.action);
   Json result{{"kind", resource.name}, {"target", target}};
@@ -145,6 +186,7 @@ void add_override_command(CLI::App& admin, const controller::OverrideResource& r
       ->capture_default_str()
       ->check(CLI::Range(0.5, 3600.0));
   if (is_creator) {
+    command.remove_option(command.get_option("--cell"));
     command
         .add_option("--relay", flags->relay_addresses,
                     "HOST:PORT of any relay, for when no controller answers; adds to relay_addresses")
@@ -158,11 +200,20 @@ void add_page_command(CLI::App& admin) {
   CLI::App& command = *admin.add_subcommand("page-url", "Print the status page's URL, with an admin token");
   add_admin_flags(command, *flags);
   command.callback([flags] {
-    AdminClient client(*flags);
-    const std::string url =
-        fmt::format("https://{}/#token={}",
-                    client.get_config().controllers.at(client.find_leader().value_or(0)).http_address,
-                    client.get_token());
+    // The page of any cell shows them all, so this prefers a cell that has a leader.
+    auto results = start_for_cells(*flags, [](AdminClient& client) {
+      const std::optional<std::size_t> leader = client.find_leader();
+      return std::pair(leader.has_value(),
+                       fmt::format("https://{}/#token={}",
+                                   client.get_config().controllers.at(leader.value_or(0)).http_address,
+                                   client.get_token()));
+    });
+    std::pair<bool, std::string> best;
+    for (auto& [cell, result] : results) {
+      const auto candidate = result.get();
+      best = best.second.empty() || (candidate.first && !best.first) ? candidate : best;
+    }
+    const std::string& url = best.second;
     fmt::print("{}\n", flags->prints_json ? Json{{"url", url}}.dump() : url);
   });
 }
@@ -174,7 +225,12 @@ void add_forget_command(CLI::App& admin) {
       "Admit new relays after the loss of all earlier ones; repeat recent force-blacks first");
   add_admin_flags(command, *flags);
   command.callback([flags] {
-    const std::string body = AdminClient(*flags).broadcast_request("DELETE", "/v1/lost-relays");
+    if (!flags->cell && !load_config(flags->config_path).other_cells.empty()) {
+      throw std::invalid_argument(
+          "the deployment has several cells; pass the --cell that has lost its relays");
+    }
+    const std::string body =
+        AdminClient(*flags, flags->cell.value_or(CellId{})).broadcast_request("DELETE", "/v1/lost-relays");
     fmt::print("{}",
                flags->prints_json ? body : "new relays join once the leases of the lost ones have ended\n");
   });

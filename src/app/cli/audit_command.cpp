@@ -19,6 +19,7 @@ struct AuditFlags {
   std::optional<std::uint64_t> stream_id;
   std::string creator;
   std::string time;
+  std::optional<CellId> cell;
   std::uint32_t window_milliseconds = 100;
 };
 
@@ -71,7 +72,8 @@ void run_audit(const AuditFlags& flags) {
   }
   audit::Report report(make_query(flags), find_seal_key(flags));
   audit::SourceErrors errors =
-      asks_cluster ? audit::ClusterReader(load_config(flags.config_path), Role::kAdmin).query_relays(report)
+      asks_cluster ? audit::ClusterReader(load_config(flags.config_path), Role::kAdmin, flags.cell)
+                         .query_relays(report)
                    : audit::SourceErrors();
   for (const std::filesystem::path& directory : flags.directories) {
     if (std::vector<std::string> failures = audit::query_directory(directory, report); !failures.empty()) {
@@ -125,6 +127,7 @@ void add_audit_command(CLI::App& app) {
       .add_option("--directory", flags->directories,
                   "Read this audit directory instead of asking the relays; may be repeated")
       ->check(CLI::ExistingDirectory);
+  add_cell_flag(command, flags->cell);
   CLI::Option_group& subject = *command.add_option_group("Subject");
   subject.add_option("--stream", flags->stream_id, "Stream ID");
   subject.add_option("--creator", flags->creator, "Creator ID")->type_name("ID");

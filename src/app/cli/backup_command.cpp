@@ -30,6 +30,7 @@ struct BackupFlags {
   std::string backup_path;
   std::vector<fs::path> record_directories;
   bool accepts_incomplete_record = false;
+  std::optional<CellId> cell;
 };
 
 // Blocking access to the store with a controller's keys.
@@ -102,14 +103,12 @@ std::vector<wire::LogPosition> list_known_positions(const Config& config) {
   return positions;
 }
 
-void run_backup(const BackupFlags& flags) {
-  const Config config = load_config(flags.config_path);
+nlohmann::ordered_json back_up_cell(const Config& config, const BackupFlags& flags) {
   StoreSession session(config);
   const backup::BackupSummary summary = backup::write_backup(session.get_executor(), session.get_cipher(),
                                                              flags.backup_path, list_known_positions(config));
-  fmt::print("{}\n", nlohmann::ordered_json{{"revision", std::to_string(summary.history.head.revision())},
-                                            {"record_count", summary.record_count}}
-                         .dump());
+  return {{"revision", std::to_string(summary.history.head.revision())},
+          {"record_count", summary.record_count}};
 }
 
 // A running controller has the later faces in its cache, and would add to its record during the restore.
@@ -161,8 +160,7 @@ std::function<std::vector<ShardTable>()> create_table_fetcher(const Config& conf
   };
 }
 
-void run_restore(const BackupFlags& flags) {
-  const Config config = load_config(flags.config_path);
+nlohmann::ordered_json restore_cell(const Config& config, const BackupFlags& flags) {
   require_stopped_controllers(config);
   StoreSession session(config);
   const backup::RestoreSummary summary =
@@ -181,14 +179,40 @@ void run_restore(const BackupFlags& flags) {
     fmt::print(stderr, "{}; repeat the later deletions and overrides from the application's records\n",
                summary.incompleteness);
   }
-  fmt::print("{}\n",
-             nlohmann::ordered_json{{"restored_revision", std::to_string(summary.restored_revision)},
-                                    {"revision", std::to_string(summary.new_revision)},
-                                    {"term", summary.new_term},
-                                    {"replayed_deletion_count", summary.replayed_deletion_count},
-                                    {"lost_creator_ids", format_ids(summary.lost_creator_ids)},
-                                    {"lost_guest_creator_ids", format_ids(summary.lost_guest_creator_ids)}}
-                 .dump());
+  return {{"restored_revision", std::to_string(summary.restored_revision)},
+          {"revision", std::to_string(summary.new_revision)},
+          {"term", summary.new_term},
+          {"replayed_deletion_count", summary.replayed_deletion_count},
+          {"lost_creator_ids", format_ids(summary.lost_creator_ids)},
+          {"lost_guest_creator_ids", format_ids(summary.lost_guest_creator_ids)}};
+}
+
+// Without --cell, a cell other than 0 uses the file with the suffix ".cell-ID". A failure stops no other
+// cell.
+void run_for_cells(const BackupFlags& flags,
+                   nlohmann::ordered_json (*run)(const Config&, const BackupFlags&)) {
+  const Config config = load_config(flags.config_path);
+  if (config.other_cells.empty() || flags.cell) {
+    fmt::print("{}\n", run(config.select_cell(flags.cell.value_or(CellId{})), flags).dump());
+    return;
+  }
+  std::string errors;
+  for (const CellId cell : config.get_cell_ids()) {
+    BackupFlags cell_flags = flags;
+    if (cell != CellId{} && !flags.backup_path.empty()) {
+      cell_flags.backup_path += "." + get_cell_name(cell);
+    }
+    try {
+      nlohmann::ordered_json summary = {{"cell", cell}, {"path", cell_flags.backup_path}};
+      summary.update(run(config.select_cell(cell), cell_flags));
+      fmt::print("{}\n", summary.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+    } catch (const std::runtime_error& error) {
+      errors += fmt::format("\n  cell {}: {}", to_integer(cell), error.what());
+    }
+  }
+  if (!errors.empty()) {
+    throw std::runtime_error("not every cell succeeded; repeat the others with --cell:" + errors);
+  }
 }
 
 void add_backup_command(CLI::App& app) {
@@ -198,7 +222,8 @@ void add_backup_command(CLI::App& app) {
   command.add_option("--output", flags->backup_path, "Replaced once the copy is complete")
       ->type_name("FILE")
       ->required();
-  command.callback([flags] { run_backup(*flags); });
+  add_cell_flag(command, flags->cell);
+  command.callback([flags] { run_for_cells(*flags, back_up_cell); });
 }
 
 void add_restore_command(CLI::App& app) {
@@ -214,7 +239,8 @@ void add_restore_command(CLI::App& app) {
       ->check(CLI::ExistingDirectory);
   command.add_flag("--accept-incomplete-record", flags->accepts_incomplete_record,
                    "Continue although faces that were deleted after the backup may return");
-  command.callback([flags] { run_restore(*flags); });
+  add_cell_flag(command, flags->cell);
+  command.callback([flags] { run_for_cells(*flags, restore_cell); });
 }
 
 const CommandRegistration kBackupRegistration("backup", add_backup_command);

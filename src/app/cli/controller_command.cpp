@@ -7,6 +7,7 @@
 #include "app/node/node_flags.h"
 #include "controller/api/admin_routes.h"
 #include "controller/api/backend/backend_api.h"
+#include "controller/api/cells/api_router.h"
 #include "controller/api/overview/overview_service.h"
 #include "controller/api/page/status_page.h"
 #include "controller/api/shard_routes.h"
@@ -35,6 +36,16 @@ struct ControllerFlags : IndexedNodeFlags {
   std::optional<std::string> deployment_id;
   std::string replaced_address;
 };
+
+// An invalid file must not keep the secrets from being reloaded.
+void reload_other_cells(const ControllerFlags& flags, Config& config) {
+  try {
+    config.other_cells = flags.load_cell_config().other_cells;
+    spdlog::info("reloaded the addresses of {} other cells", config.other_cells.size());
+  } catch (const std::exception& error) {
+    spdlog::error("kept the addresses of the other cells: {}", error.what());
+  }
+}
 
 void run_controller(const ControllerFlags& flags) {
   Config config = flags.load_cell_config();
@@ -101,7 +112,13 @@ void run_controller(const ControllerFlags& flags) {
       seal_service.get_history().record_connection(relay.endpoint.node_name(), relay.load.is_ready());
     }
   });
+  controller::CellRouter& cell_router = controller.get_cell_router();
+  controller::CellClient cell_client(loop, cell_router, flags.index, node.get_metrics());
+  const controller::ApiRouter api_router(loop, node.get_http_server(), cell_router, config, authority,
+                                         cell_client);
   node.set_secret_reload([&] {
+    reload_other_cells(flags, config);
+    cell_router.set_cells(config);
     authority.reload_keys();
     seal_service.set_key(audit::SealKey(load_token_key(config.key_directory, Action::kAdmin)));
   });

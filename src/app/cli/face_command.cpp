@@ -82,7 +82,7 @@ FaceResult execute_request(const FaceFlags& flags, std::optional<std::string> ne
           ? TokenAuthority(config.key_directory, {Action::kFace}).issue_token(Action::kFace, creator)
           : flags.token;
   EventLoop loop(config.key_directory, Role::kClient);
-  FaceClient client(loop, config.get_controller_http_addresses(), from_seconds(flags.timeout_seconds));
+  FaceClient client(loop, config.get_cell_http_addresses(), from_seconds(flags.timeout_seconds));
   FaceResult result;
   const auto on_result = [&](FaceResult received) {
     result = std::move(received);

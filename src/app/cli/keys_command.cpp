@@ -2,18 +2,15 @@
 
 #include <CLI/CLI.hpp>
 
+#include "app/cli/certificate_hosts.h"
 #include "app/cli/command.h"
 #include "app/node/node_flags.h"
-#include "foundation/base/address.h"
 #include "foundation/config/config.h"
 #include "foundation/process/directory_lock.h"
 #include "foundation/security/keys.h"
 
 namespace privacy_relay {
 namespace {
-
-// Each command locks the key directory, because it reads and replaces several files.
-constexpr Duration kLockTimeout = 60s;
 
 struct KeysFlags {
   std::filesystem::path config_path;
@@ -23,46 +20,9 @@ struct KeysFlags {
   std::string node_name;
   std::string failure_domain;
   std::string certificate_path;
+  CellId cell{};  // Of an export.
+  std::optional<CellId> renewed_cell;
 };
-
-// etcd, browsers and curl check host names and no role, so a certificate names only the hosts of its role.
-HostsByRole collect_hosts(const Config& config, const KeysFlags& flags) {
-  HostsByRole hosts;
-  const auto add_host = [&hosts](Role role, const std::string& host) {
-    if (std::find(hosts[role].begin(), hosts[role].end(), host) == hosts[role].end()) {
-      hosts[role].push_back(host);
-    }
-  };
-  for (const ControllerAddresses& controller : config.controllers) {
-    for (const std::string& address : {controller.address, controller.http_address}) {
-      add_host(Role::kController, parse_address(address).host);
-    }
-  }
-  for (const StoreAddresses& store : config.stores) {
-    for (const std::string& address : {store.client_address, store.peer_address, store.http_address}) {
-      add_host(Role::kStore, parse_address(address).host);
-    }
-  }
-  for (const std::string& address : config.enroller_addresses) {
-    add_host(Role::kEnroller, parse_address(address).host);
-  }
-  for (const std::string& entry : flags.hosts) {
-    const std::size_t separator = entry.find('=');
-    if (separator == std::string::npos) {
-      add_host(Role::kRelay, entry);
-      add_host(Role::kWorker, entry);
-      add_host(Role::kGateway, entry);
-    } else if (const Role role = parse_role(entry.substr(0, separator)).value_or(Role::kClient);
-               role != Role::kClient) {
-      add_host(role, entry.substr(separator + 1));
-    } else {
-      throw std::invalid_argument(fmt::format(
-          "--host {:?}: the role must be relay, worker, gateway, enroller, controller, store or admin",
-          entry));
-    }
-  }
-  return hosts;
-}
 
 void add_revoke_command(CLI::App& keys, const std::shared_ptr<KeysFlags>& flags) {
   CLI::App& revoke = *keys.add_subcommand("revoke", "Add certificates to the revocation list in ca.crt");
@@ -74,7 +34,7 @@ void add_revoke_command(CLI::App& keys, const std::shared_ptr<KeysFlags>& flags)
       ->type_name("FILE");
   revoke.callback([flags] {
     const std::filesystem::path key_directory = load_config(flags->config_path).key_directory;
-    const FileDescriptor lock = lock_directory(key_directory, kLockTimeout);
+    const FileDescriptor lock = lock_directory(key_directory, kKeyLockTimeout);
     std::size_t certificate_count = 1;
     if (flags->certificate_path.empty()) {
       certificate_count = revoke_node(key_directory, flags->node_name);
@@ -121,38 +81,46 @@ void add_keys_command(CLI::App& app) {
                    "The only failure domain of the workers that use the certificate of --node")
       ->needs(node_option)
       ->check(find_name_error);
+  add_cell_flag(*export_role, flags->cell);
+  add_cell_flag(*renew, flags->renewed_cell);
   add_revoke_command(keys, flags);
 
   generate->callback([flags] {
     const Config config = load_config(flags->config_path);
-    const FileDescriptor lock = lock_directory(config.key_directory, kLockTimeout);
+    const FileDescriptor lock = lock_directory(config.key_directory, kKeyLockTimeout);
     if (!flags->hosts.empty() &&
         std::filesystem::exists(get_certificate_paths(config.key_directory, Role::kAdmin).certificate)) {
       throw std::invalid_argument(fmt::format("{} already has certificates; use `keys renew` to apply --host",
                                               config.key_directory.string()));
     }
-    generate_keys(config.key_directory, collect_hosts(config, *flags));
+    for (const CellId cell : config.get_cell_ids()) {
+      generate_keys(config.key_directory, collect_hosts(config.select_cell(cell), flags->hosts), cell);
+    }
     fmt::print("{} is complete\n", config.key_directory.string());
   });
   renew->callback([flags] {
     const Config config = load_config(flags->config_path);
-    const FileDescriptor lock = lock_directory(config.key_directory, kLockTimeout);
-    renew_certificates(config.key_directory, collect_hosts(config, *flags));
+    const FileDescriptor lock = lock_directory(config.key_directory, kKeyLockTimeout);
+    for (const CellId cell :
+         flags->renewed_cell ? std::vector{*flags->renewed_cell} : config.get_cell_ids()) {
+      renew_certificates(config.key_directory, collect_hosts(config.select_cell(cell), flags->hosts), cell);
+    }
     fmt::print("renewed the certificates in {}; distribute them and send SIGHUP to each node\n",
                config.key_directory.string());
   });
   export_role->callback([flags] {
-    const std::filesystem::path key_directory = load_config(flags->config_path).key_directory;
-    const FileDescriptor lock = lock_directory(key_directory, kLockTimeout);
+    const std::filesystem::path key_directory =
+        load_config(flags->config_path).select_cell(flags->cell).key_directory;
+    const FileDescriptor lock = lock_directory(key_directory, kKeyLockTimeout);
     const Role role = parse_role(flags->role_name).value();
     if (!flags->failure_domain.empty() && role != Role::kWorker) {
       throw std::invalid_argument("--failure-domain requires --role worker");
     }
     if (flags->node_name.empty()) {
-      export_keys(key_directory, role, flags->output_directory);
+      export_keys(key_directory, role, flags->output_directory, flags->cell);
     } else {
       export_node_keys(key_directory, role, flags->node_name, flags->hosts, flags->output_directory,
-                       flags->failure_domain);
+                       flags->failure_domain, flags->cell);
     }
     fmt::print("exported the {} files to {}\n", flags->role_name, flags->output_directory);
   });

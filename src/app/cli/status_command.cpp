@@ -64,13 +64,11 @@ void print_verdict(const Json& overview) {
              overview.at("store").at("write_error") == "" ? "accepts writes" : "NO WRITES");
 }
 
-void print_status(const AdminFlags& flags) {
-  AdminClient client(flags);
+Json fetch_cell_status(AdminClient& client) {
   Json controllers = Json::array();
   Json leader;
-  for (std::size_t index = 0; index < client.get_config().controllers.size(); ++index) {
-    const HttpResult result = client.fetch_status(index);
-    Json controller{{"http_address", client.get_config().controllers[index].http_address}};
+  for (const HttpResult& result : client.fetch_statuses()) {
+    Json controller{{"http_address", client.get_config().controllers[controllers.size()].http_address}};
     controller.update(result.response.status == 200 ? Json::parse(result.response.body)
                                                     : Json{{"error", describe_http_error(result)}});
     if (controller.value("is_leader", false) && (leader.is_null() || controller["term"] > leader["term"])) {
@@ -81,27 +79,88 @@ void print_status(const AdminFlags& flags) {
   const bool has_answer =
       std::ranges::any_of(controllers, [](const Json& entry) { return !entry.contains("error"); });
   const Json overview = has_answer ? Json::parse(client.send_request("GET", "/v1/overview")) : Json();
-  if (flags.prints_json) {
-    fmt::print("{}\n",
-               Json{{"overview", overview}, {"leader", leader}, {"controllers", controllers}}.dump(2));
-  } else {
-    if (has_answer) {
-      print_verdict(overview);
-    }
-    if (!leader.is_null()) {
-      print_pool(leader, overview);
-    }
-    std::for_each(controllers.begin(), controllers.end(), print_controller);
+  return {{"overview", overview}, {"leader", leader}, {"controllers", controllers}};
+}
+
+void print_cell_status(const Json& status) {
+  if (status.contains("error")) {
+    fmt::print("no status: {}\n", status.at("error").get<std::string>());
   }
-  if (leader.is_null()) {
+  if (!status.at("overview").is_null()) {
+    print_verdict(status.at("overview"));
+  }
+  if (!status.at("leader").is_null()) {
+    print_pool(status.at("leader"), status.at("overview"));
+  }
+  std::ranges::for_each(status.at("controllers"), print_controller);
+}
+
+// A cell without an overview counts as failing.
+std::string find_worst_verdict(const Json& cells) {
+  for (const char* verdict : {"failing", "degraded"}) {
+    if (std::ranges::any_of(cells, [verdict](const Json& cell) {
+          return cell.at("overview").is_null() || cell.at("overview").at("verdict") == verdict;
+        })) {
+      return verdict;
+    }
+  }
+  return "healthy";
+}
+
+void print_deployment_status(std::map<CellId, std::future<Json>> results, bool prints_json) {
+  Json cells = Json::array();
+  std::vector<std::uint32_t> leaderless_cells;
+  std::uint64_t stream_count = 0;
+  for (auto& [id, result] : results) {
+    Json cell{{"cell", id}, {"overview", nullptr}, {"leader", nullptr}, {"controllers", Json::array()}};
+    try {
+      cell.update(result.get());
+    } catch (const std::runtime_error& error) {
+      cell["error"] = error.what();
+    }
+    if (cell.at("leader").is_null()) {
+      leaderless_cells.push_back(to_integer(id));
+    } else {
+      stream_count += cell.at("leader").at("stream_count").get<std::uint64_t>();
+    }
+    cells.push_back(std::move(cell));
+  }
+  if (prints_json) {
+    fmt::print("{}\n", Json{{"verdict", find_worst_verdict(cells)}, {"cells", cells}}.dump(2));
+  } else {
+    fmt::print("deployment: {}; {} of {} cells have a leader, and these have {} streams\n",
+               find_worst_verdict(cells), cells.size() - leaderless_cells.size(), cells.size(), stream_count);
+    for (const Json& cell : cells) {
+      fmt::print("\ncell {}\n", cell.at("cell").dump());
+      print_cell_status(cell);
+    }
+  }
+  if (!leaderless_cells.empty()) {
+    throw std::runtime_error(fmt::format("no controller of cell {} reports that it is the leader",
+                                         fmt::join(leaderless_cells, ", ")));
+  }
+}
+
+void print_status(const AdminFlags& flags) {
+  std::map<CellId, std::future<Json>> results = start_for_cells(flags, fetch_cell_status);
+  if (results.size() > 1) {
+    print_deployment_status(std::move(results), flags.prints_json);
+    return;
+  }
+  const Json status = results.begin()->second.get();
+  if (flags.prints_json) {
+    fmt::print("{}\n", status.dump(2));
+  } else {
+    print_cell_status(status);
+  }
+  if (status.at("leader").is_null()) {
     throw std::runtime_error("no controller reports that it is the leader");
   }
 }
 
 void add_status_command(CLI::App& app) {
   const auto flags = std::make_shared<AdminFlags>();
-  CLI::App& command =
-      *app.add_subcommand("status", "Summarize the cluster; exits with 1 if it has no leader");
+  CLI::App& command = *app.add_subcommand("status", "Summarize each cell; exits with 1 if one has no leader");
   add_admin_flags(command, *flags);
   command.callback([flags] { print_status(*flags); });
 }

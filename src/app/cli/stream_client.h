@@ -66,7 +66,7 @@ struct StreamClient {
       : creator(require_creator_id(flags.creator)),
         config(load_config(flags.config_path)),
         loop(config.key_directory, Role::kClient),
-        controllers(loop, config.get_controller_addresses()),
+        controllers(loop, config.get_cell_addresses()),
         get_token([token = flags.token](CreatorId) { return token; }) {
     std::signal(SIGPIPE, SIG_IGN);
     spdlog::set_default_logger(std::make_shared<spdlog::logger>("client", std::make_shared<ProgressSink>()));

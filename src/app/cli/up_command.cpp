@@ -8,6 +8,7 @@
 #include "app/cli/command.h"
 #include "app/cli/progress.h"
 #include "app/cluster/cluster.h"
+#include "client/api/shard_client.h"
 #include "foundation/base/address.h"
 #include "foundation/base/model_files.h"
 #include "foundation/net/event_loop.h"
@@ -47,6 +48,7 @@ void write_node_list(Cluster& cluster, const std::filesystem::path& path) {
     const NodePlan& node = plan.nodes[index];
     nodes.push_back({{"name", node.name},
                      {"role", get_role_name(node.role)},
+                     {"cell", node.cell},
                      {"pid", cluster.get_pid(index)},
                      {"address", node.address},
                      {"http_address", node.http_address},
@@ -98,7 +100,8 @@ void supervise_nodes(Cluster& cluster, EventLoop& loop, const std::filesystem::p
 // leave a quarter to the relays and codecs. See journal/media.md.
 void limit_detector_slots(ClusterOptions& cluster, std::uint32_t core_count) {
   if (cluster.config.verifier == VerifierKind::kRegions && cluster.worker_count > 0) {
-    const auto slot_count = static_cast<std::uint32_t>(3 * core_count / (4 * cluster.worker_count));
+    const auto slot_count =
+        static_cast<std::uint32_t>(3 * core_count / (4 * cluster.worker_count * cluster.cell_count));
     cluster.config.worker.slot_count = std::clamp(slot_count, 1U, cluster.config.worker.slot_count);
   }
 }
@@ -150,12 +153,21 @@ void run_up(UpFlags flags) {
   if (flags.cluster.has_gateway && flags.cluster.config.verifier != VerifierKind::kRegions) {
     throw std::invalid_argument(R"(--gateway requires verifier = "regions" in the file of --settings)");
   }
+  const auto next_cell = CellId{flags.cluster.cell_count};
+  if (std::filesystem::exists(flags.cluster.directory / "data" / (get_cell_name(next_cell) + "-store-0"))) {
+    throw std::invalid_argument(fmt::format("{} has the data of cell {}, which may own shards; raise --cells",
+                                            flags.cluster.directory.string(), to_integer(next_cell)));
+  }
   limit_detector_slots(flags.cluster, flags.core_count);
   Cluster cluster(plan_cluster(flags.cluster));
   const ClusterPlan& plan = cluster.get_plan();
   // Until here a signal has its default action, and the kernel ends the nodes with this process.
   cluster.start_all_nodes();
   cluster.wait_until_ready(kReadyTimeout);
+  if (flags.cluster.cell_count > 1) {
+    const TokenAuthority tokens(plan.config.key_directory, {Action::kAdmin});
+    balance_shards(plan.config, tokens.issue_token(Action::kAdmin, std::nullopt), kReadyTimeout);
+  }
 
   EventLoop loop(plan.config.key_directory, Role::kClient);
   for (const int signal_number : {SIGINT, SIGTERM}) {
@@ -196,6 +208,8 @@ void add_up_command(CLI::App& app) {
       ->needs("--gateway")
       ->excludes("--settings");
   command->add_flag("--enroller", cluster.has_enroller, "Also run an enroller, which needs the face models");
+  command->add_option("--cells", cluster.cell_count, "Number of cells; the numbers of nodes are for each")
+      ->check(CLI::Range(1, 32));
   command->add_option("--relays", cluster.relay_count, "Number of relays")->check(CLI::Range(0, 1'000));
   command->add_option("--workers", cluster.worker_count, "Number of workers")->check(CLI::Range(0, 5'000));
   command->add_option("--controllers", cluster.controller_count, "Number of controllers")

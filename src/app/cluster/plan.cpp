@@ -31,10 +31,12 @@ class PlanBuilder {
                                      ? directory_ / "keys"
                                      : std::filesystem::absolute(options.config.key_directory);
     plan_.config.state_directory = directory_ / "data";
-    add_nodes(Role::kStore, options.store_count, 0);
-    add_nodes(Role::kController, options.controller_count, options.store_count);
-    add_nodes(Role::kRelay, options.relay_count, 0);
-    add_nodes(Role::kWorker, options.worker_count, 0);
+    plan_.config.other_cells.clear();
+    for (std::uint32_t id = 0; id < options.cell_count; ++id) {
+      add_cell(CellId{id});
+    }
+    plan_.config = plan_.config.select_cell(CellId{});
+    std::ranges::sort(plan_.config.other_cells, {}, &CellConfig::id);
     if (options.has_enroller) {
       add_enroller();
     }
@@ -62,11 +64,25 @@ class PlanBuilder {
     return (host_offset + index) % options_.hosts.size();
   }
 
+  void add_cell(CellId id) {
+    if (id != CellId{}) {
+      plan_.config.other_cells.push_back({.id = id});
+      plan_.config = plan_.config.select_cell(id);
+    }
+    add_nodes(Role::kStore, options_.store_count, 0);
+    add_nodes(Role::kController, options_.controller_count, options_.store_count);
+    add_nodes(Role::kRelay, options_.relay_count, 0);
+    add_nodes(Role::kWorker, options_.worker_count, 0);
+  }
+
   void add_nodes(Role role, std::uint32_t count, std::uint32_t host_offset) {
+    const CellId cell = plan_.config.cell;
+    const std::string prefix = cell == CellId{} ? "" : get_cell_name(cell) + "-";
     for (std::uint32_t index = 0; index < count; ++index) {
       NodePlan node{.role = role,
+                    .cell = cell,
                     .index = index,
-                    .name = fmt::format("{}-{}", get_role_name(role), index),
+                    .name = fmt::format("{}{}-{}", prefix, get_role_name(role), index),
                     .failure_domain = fmt::format("domain-{}", index % options_.failure_domain_count),
                     .host_index = select_host(role, index, host_offset),
                     .arguments = {std::string(get_role_name(role)), "--config", plan_.config_path}};
@@ -132,6 +148,9 @@ class PlanBuilder {
     const auto add_arguments = [&node](std::initializer_list<std::string> arguments) {
       node.arguments.insert(node.arguments.end(), arguments);
     };
+    if (node.cell != CellId{}) {
+      add_arguments({"--cell", std::to_string(to_integer(node.cell))});
+    }
     if (node.role == Role::kStore) {
       plan_.config.stores.push_back({node.address, allocate_address(node), node.http_address});
       node.data_directory = directory_ / "data" / node.name;
@@ -195,11 +214,13 @@ ClusterPlan plan_cluster(const ClusterOptions& options) {
 
 void write_cluster_files(const ClusterPlan& plan, std::size_t host_index) {
   std::filesystem::create_directories(plan.config_path.parent_path() / "logs");
-  generate_keys(plan.config.key_directory, plan.hosts);
+  for (const CellId cell : plan.config.get_cell_ids()) {
+    generate_keys(plan.config.key_directory, plan.hosts, cell);
+  }
   for (const NodePlan& node : plan.nodes) {
     if (node.host_index == host_index && !node.certificate_path.empty()) {
       issue_node_certificate(plan.config.key_directory, node.role, node.name, {plan.hosts[host_index]},
-                             node.certificate_path, node.failure_domain);
+                             node.certificate_path, node.failure_domain, node.cell);
     }
   }
   if (plan.issues_media_certificate) {

@@ -20,6 +20,7 @@ struct ClusterOptions {
   std::filesystem::path directory;
   // plan_cluster() replaces `controllers` and `stores`, and sets `key_directory` if it is empty.
   Config config;
+  std::uint32_t cell_count = 1;  // The counts below are for each cell.
   std::uint32_t store_count = 3;
   std::uint32_t controller_count = 3;
   std::uint32_t relay_count = 2;
@@ -40,8 +41,9 @@ struct ClusterOptions {
 
 struct NodePlan {
   Role role{};
-  std::uint32_t index = 0;  // Within the role.
-  std::string name;         // "<role>-<index>"
+  CellId cell{};
+  std::uint32_t index = 0;  // Within the role and the cell.
+  std::string name;         // "<role>-<index>", after "cell-<ID>-" in a cell other than 0.
   std::string failure_domain;
   std::size_t host_index = 0;
   std::string address;  // The wire protocol, or a store's etcd client port.
@@ -57,7 +59,7 @@ struct ClusterPlan {
   Config config;
   std::filesystem::path config_path;
   std::vector<std::string> hosts;
-  // Stores, controllers, relays, workers, the gateway and its media servers.
+  // The stores, controllers, relays and workers of each cell, and then the gateway and its media servers.
   std::vector<NodePlan> nodes;
   std::uint16_t base_port = 0;
   bool issues_media_certificate = false;  // config.gateway.certificate_path is from the cluster's CA.

@@ -7,6 +7,7 @@
 
 #include "app/node/node_flags.h"
 #include "client/api/failover_http_client.h"
+#include "foundation/http/send_calls.h"
 #include "foundation/security/tokens.h"
 
 namespace privacy_relay {
@@ -29,21 +30,46 @@ void add_admin_flags(CLI::App& command, AdminFlags& flags) {
   command.add_option("--token", flags.token, "Admin token; by default one is issued from the key directory")
       ->envname("PRIVACY_RELAY_ADMIN_TOKEN");
   command.add_flag("--json", flags.prints_json, "Print JSON");
+  add_cell_flag(command, flags.cell);
 }
 
-AdminClient::AdminClient(const AdminFlags& flags)
-    : config_(load_config(flags.config_path)),
+AdminClient::AdminClient(const AdminFlags& flags, CellId cell)
+    : config_(load_config(flags.config_path).select_cell(cell)),
       token_(get_admin_token(flags, config_)),
-      client_(config_.key_directory, Role::kClient, Role::kController) {}
+      loop_(config_.key_directory, Role::kClient),
+      client_(loop_, Role::kController) {}
+
+// Without it, a controller answers for every cell.
+std::string AdminClient::add_cell_parameter(const std::string& target) const {
+  return config_.other_cells.empty() || target.starts_with("/v1/shards")
+             ? target
+             : fmt::format("{}{}cell={}", target, target.find('?') == std::string::npos ? '?' : '&',
+                           to_integer(config_.cell));
+}
+
+std::vector<HttpResult> AdminClient::send_to_all(const HttpCall& call) {
+  std::vector<HttpCall> calls(config_.controllers.size(), call);
+  for (std::size_t index = 0; index < calls.size(); ++index) {
+    calls[index].address = config_.controllers[index].http_address;
+  }
+  return send_calls(loop_, client_, std::move(calls));
+}
 
 std::string AdminClient::send_request(const std::string& method, const std::string& target) {
   const std::size_t first_index = first_index_ ? *first_index_ : find_leader().value_or(0);
+  if (!first_index_ && !silence_error_.empty() && !config_.other_cells.empty()) {
+    throw std::runtime_error("no controller answers: " + silence_error_);  // The other cells' results wait.
+  }
   std::string errors;
   for (std::size_t offset = 0; offset < config_.controllers.size(); ++offset) {
     const std::size_t index = (first_index + offset) % config_.controllers.size();
     const std::string& address = config_.controllers[index].http_address;
-    const HttpResult result =
-        client_.send({.method = method, .address = address, .target = target, .bearer_token = token_});
+    const HttpResult result = send_calls(loop_, client_,
+                                         {{.method = method,
+                                           .address = address,
+                                           .target = add_cell_parameter(target),
+                                           .bearer_token = token_}})
+                                  .front();
     const int status = result.response.status;
     if (status == 200) {
       first_index_ = index;
@@ -61,14 +87,14 @@ std::string AdminClient::broadcast_request(const std::string& method, const std:
   std::optional<std::string> body;
   std::size_t answer_count = 0;
   std::string errors;
-  for (const ControllerAddresses& controller : config_.controllers) {
-    const HttpResult result = client_.send(
-        {.method = method, .address = controller.http_address, .target = target, .bearer_token = token_});
+  auto controller = config_.controllers.begin();
+  for (const HttpResult& result : send_to_all({.method = method, .target = target, .bearer_token = token_})) {
+    const std::string& address = controller++->http_address;
     answer_count += result.response.status == 200 || result.response.status == kConflictStatus ? 1 : 0;
     if (result.response.status == 200) {
       body = result.response.body;
     } else {
-      errors += fmt::format("\n  {}: {}", controller.http_address, describe_http_error(result));
+      errors += fmt::format("\n  {}: {}", address, describe_http_error(result));
     }
   }
   if (!body || answer_count <= config_.controllers.size() / 2) {
@@ -78,18 +104,19 @@ std::string AdminClient::broadcast_request(const std::string& method, const std:
   return *body;
 }
 
-HttpResult AdminClient::fetch_status(std::size_t controller_index) {
-  return client_.send({.address = config_.controllers.at(controller_index).http_address,
-                       .target = "/v1/status",
-                       .bearer_token = token_,
-                       .timeout = kStatusTimeout});
+std::vector<HttpResult> AdminClient::fetch_statuses() {
+  return send_to_all({.target = "/v1/status", .bearer_token = token_, .timeout = kStatusTimeout});
 }
 
 std::optional<std::size_t> AdminClient::find_leader() {
   std::optional<std::size_t> leader_index;
   std::uint64_t leader_term = 0;
-  for (std::size_t index = 0; index < config_.controllers.size(); ++index) {
-    const HttpResult result = fetch_status(index);
+  const std::vector<HttpResult> results = fetch_statuses();
+  const bool is_silent =
+      std::ranges::none_of(results, [](const auto& result) { return result.error.empty(); });
+  silence_error_ = is_silent ? results.front().error : "";
+  for (std::size_t index = 0; index < results.size(); ++index) {
+    const HttpResult& result = results[index];
     if (result.response.status != 200) {
       continue;
     }

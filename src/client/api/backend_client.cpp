@@ -29,7 +29,7 @@ BackendClient::BackendClient(const BackendFlags& flags, std::string_view collect
                                  : flags.token),
       timeout_(from_seconds(flags.timeout_seconds)),
       loop_(config_.key_directory, Role::kClient),
-      client_(loop_, config_.get_controller_http_addresses()) {}
+      client_(loop_, config_.get_cell_http_addresses()) {}
 
 nlohmann::ordered_json BackendClient::send_request(const std::string& method, const std::string& path,
                                                    const std::string& body, Duration hedge_delay) {

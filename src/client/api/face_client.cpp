@@ -66,7 +66,7 @@ class FaceClient::Implementation {
     bool is_exhausted = false;
   };
 
-  Implementation(EventLoop& loop, const std::vector<std::string>& addresses, Duration timeout)
+  Implementation(EventLoop& loop, const auto& addresses, Duration timeout)
       : loop_(loop), timeout_(timeout), client_(loop, addresses) {}
 
   [[nodiscard]] TimePoint get_deadline() const { return loop_.now() + timeout_; }
@@ -155,6 +155,9 @@ class FaceClient::Implementation {
 FaceClient::FaceClient(EventLoop& loop, const std::vector<std::string>& controller_http_addresses,
                        Duration timeout)
     : implementation_(std::make_unique<Implementation>(loop, controller_http_addresses, timeout)) {}
+
+FaceClient::FaceClient(EventLoop& loop, std::span<const CellAddresses> cells, Duration timeout)
+    : implementation_(std::make_unique<Implementation>(loop, cells, timeout)) {}
 
 FaceClient::~FaceClient() = default;
 

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "foundation/base/shard.h"
 #include "foundation/net/event_loop.h"
 #include "protocol/face_request.h"
 
@@ -30,6 +31,8 @@ class FaceClient {
  public:
   FaceClient(EventLoop& loop, const std::vector<std::string>& controller_http_addresses,
              Duration timeout = 30s);
+  // With every cell, a call is usually not forwarded, and depends on no cell but its creator's.
+  FaceClient(EventLoop& loop, std::span<const CellAddresses> cells, Duration timeout = 30s);
   FaceClient(const FaceClient&) = delete;
   FaceClient& operator=(const FaceClient&) = delete;
   ~FaceClient();

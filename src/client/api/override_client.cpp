@@ -23,15 +23,6 @@ Role select_role(const Config& config) {
              : Role::kClient;
 }
 
-std::vector<std::string> list_http_addresses(const Config& config) {
-  std::vector<std::string> addresses;
-  addresses.reserve(config.controllers.size());
-  for (const ControllerAddresses& controller : config.controllers) {
-    addresses.push_back(controller.http_address);
-  }
-  return addresses;
-}
-
 // Returns nullopt if the override `key` is not in `list`, the body of GET /v1/overrides.
 std::optional<std::string> find_fingerprint(const nlohmann::json& list, const std::string& key) {
   for (const nlohmann::json& entry : list.at("overrides")) {
@@ -44,19 +35,24 @@ std::optional<std::string> find_fingerprint(const nlohmann::json& list, const st
 
 }  // namespace
 
-OverrideClient::OverrideClient(const Config& config, std::string admin_token, Duration timeout)
+OverrideClient::OverrideClient(const Config& config, std::string admin_token, Duration timeout,
+                               std::optional<CellId> cell)
     : config_(config),
+      cell_(cell),
       token_(std::move(admin_token)),
       loop_(config.key_directory, select_role(config)),
       deadline_(loop_.now() + timeout),
-      client_(loop_, list_http_addresses(config)) {
+      client_(loop_, cell ? std::vector{CellAddresses{
+                                *cell, config.select_cell(*cell).get_controller_http_addresses()}}
+                          : config.get_cell_http_addresses()) {
   // A controller knows only the nodes that can reach it.
   client_.require_majority_for(kNotFoundStatus);
 }
 
 void OverrideClient::start_request(const std::string& method, const std::string& target) {
   result_.reset();
-  client_.send({.method = method, .target = target, .bearer_token = token_},
+  const std::string cell_parameter = cell_ ? fmt::format("&cell={}", to_integer(*cell_)) : "";
+  client_.send({.method = method, .target = target + cell_parameter, .bearer_token = token_},
                method == "DELETE" ? kRemovalHedgeDelay : kHedgeDelay, deadline_,
                [this](HttpResult result) { result_ = std::move(result); });
 }
@@ -112,8 +108,9 @@ bool OverrideClient::remove_override(const std::string& path, const std::string&
   const bool may_be_direct = key.starts_with("force-black ");
   std::optional<std::string> first_fingerprint;
   for (bool is_first_round = true;; is_first_round = false) {
-    start_request("GET", fmt::format("/v1/overrides?linearizable=true{}",
-                                     may_be_direct && is_first_round ? "&complete=true" : ""));
+    start_request("GET", fmt::format("/v1/overrides?linearizable=true{}{}",
+                                     may_be_direct && is_first_round ? "&complete=true" : "",
+                                     may_be_direct ? "&creator=" + key.substr(key.find(' ') + 1) : ""));
     const auto list = nlohmann::json::parse(wait_for_response().body);
     const std::optional<std::string> fingerprint = find_fingerprint(list, key);
     if (is_first_round) {

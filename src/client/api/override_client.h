@@ -16,7 +16,9 @@ class OverrideClient {
  public:
   enum class Storage : std::uint8_t { kStore, kRelayDisks };
 
-  OverrideClient(const Config& config, std::string admin_token, Duration timeout);
+  // `cell` is that of the node. Without it, the controllers find the node or the creator.
+  OverrideClient(const Config& config, std::string admin_token, Duration timeout,
+                 std::optional<CellId> cell = std::nullopt);
 
   void set_override(const std::string& path);
   // Like set_override(). If no controller acknowledges promptly, it also goes to the relays directly.
@@ -30,6 +32,7 @@ class OverrideClient {
   HttpResponse wait_for_response(int accepted_status = 200);
 
   Config config_;
+  std::optional<CellId> cell_;
   std::string token_;
   EventLoop loop_;
   TimePoint deadline_;

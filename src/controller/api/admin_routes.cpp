@@ -9,6 +9,7 @@
 #include <nlohmann/json.hpp>
 
 #include "controller/api/override_kinds.h"
+#include "controller/frontend/cell_router.h"
 #include "controller/overrides.h"
 #include "controller/registry/registry.h"
 #include "foundation/http/api_request.h"
@@ -27,6 +28,8 @@ HttpResponse describe_status(Controller& controller, const HttpRequest& /*reques
   const registry::RegistryStatus registry = controller.get_registry().get_status();
   return make_json_response({{"is_leader", status.is_leader},
                              {"term", status.term},
+                             {"cell", controller.get_cell_router().get_own_cell()},
+                             {"cell_ids", controller.get_cell_router().get_cell_ids()},
                              {"store_error", status.store_error},
                              {"is_admitting", status.is_admitting},
                              {"healthy_worker_count", status.healthy_worker_count},
@@ -91,14 +94,7 @@ bool parse_query_integer(const HttpRequest& request, const std::string& name, st
 }
 
 HttpResponse describe_streams(Controller& controller, const HttpRequest& request) {
-  std::uint64_t after = 0;
-  std::uint64_t limit = kDefaultStreamLimit;
-  if (!parse_query_integer(request, "after", after)) {
-    return make_error_response(400, "after must be a stream ID");
-  }
-  if (!parse_query_integer(request, "limit", limit) || limit == 0 || limit > kMaxStreamLimit) {
-    return make_error_response(400, fmt::format("limit must be an integer from 1 to {}", kMaxStreamLimit));
-  }
+  const auto [after, limit] = parse_stream_page(request);
   if (!controller.get_status().is_leader) {
     return make_error_response(421, "only the admission leader knows the streams; ask another controller");
   }
@@ -229,6 +225,17 @@ void change_override(Controller& controller, const OverrideResource& resource, c
 }
 
 }  // namespace
+
+StreamPage parse_stream_page(const HttpRequest& request) {
+  StreamPage page{.limit = kDefaultStreamLimit};
+  if (!parse_query_integer(request, "after", page.after)) {
+    throw RequestError(400, "after must be a stream ID");
+  }
+  if (!parse_query_integer(request, "limit", page.limit) || page.limit == 0 || page.limit > kMaxStreamLimit) {
+    throw RequestError(400, fmt::format("limit must be an integer from 1 to {}", kMaxStreamLimit));
+  }
+  return page;
+}
 
 std::optional<HttpResponse> find_admin_denial(const Authorizer& authorizer, const HttpRequest& request) {
   if (request.get_bearer_token().empty()) {

@@ -25,33 +25,6 @@ std::string check_reference(std::string reference, const ReferenceCheck& find_fo
   return reference;
 }
 
-std::vector<FaceWrite> parse_import(const std::string& body, const std::string& request_id,
-                                    const ReferenceCheck& find_format_error) {
-  const auto document = nlohmann::json::parse(body, nullptr, /*allow_exceptions=*/false);
-  if (!document.is_object() || !document.contains("faces") || !document["faces"].is_array()) {
-    throw RequestError(400, "the body must be a JSON object with the array 'faces'");
-  }
-  std::vector<FaceWrite> writes;
-  for (const nlohmann::json& face : document["faces"]) {
-    try {
-      std::string reference;
-      if (!absl::Base64Unescape(face.at("reference_base64").get_ref<const std::string&>(), &reference)) {
-        throw RequestError(400, "reference_base64 is not base64");
-      }
-      writes.push_back({.creator = parse_creator(face.at("creator_id").get_ref<const std::string&>()),
-                        .reference = check_reference(std::move(reference), find_format_error),
-                        .request_id = request_id,
-                        .is_probably_new = true});
-    } catch (const json::exception&) {
-      throw RequestError(
-          400, fmt::format("faces[{}] must have the strings creator_id and reference_base64", writes.size()));
-    } catch (const RequestError& error) {
-      throw RequestError(400, fmt::format("faces[{}]: {}", writes.size(), error.what()));
-    }
-  }
-  return writes;
-}
-
 HttpResponse make_read_response(CreatorId creator, const FaceResult& result) {
   if (result.status != FaceStatus::kOk) {
     return make_result_response(creator, result);
@@ -156,6 +129,33 @@ class FaceRoutes {
 };
 
 }  // namespace
+
+std::vector<FaceWrite> parse_import(const std::string& body, const std::string& request_id,
+                                    const ReferenceCheck& find_format_error) {
+  const auto document = nlohmann::json::parse(body, nullptr, /*allow_exceptions=*/false);
+  if (!document.is_object() || !document.contains("faces") || !document["faces"].is_array()) {
+    throw RequestError(400, "the body must be a JSON object with the array 'faces'");
+  }
+  std::vector<FaceWrite> writes;
+  for (const nlohmann::json& face : document["faces"]) {
+    try {
+      std::string reference;
+      if (!absl::Base64Unescape(face.at("reference_base64").get_ref<const std::string&>(), &reference)) {
+        throw RequestError(400, "reference_base64 is not base64");
+      }
+      writes.push_back({.creator = parse_creator(face.at("creator_id").get_ref<const std::string&>()),
+                        .reference = check_reference(std::move(reference), find_format_error),
+                        .request_id = request_id,
+                        .is_probably_new = true});
+    } catch (const json::exception&) {
+      throw RequestError(
+          400, fmt::format("faces[{}] must have the strings creator_id and reference_base64", writes.size()));
+    } catch (const RequestError& error) {
+      throw RequestError(400, fmt::format("faces[{}]: {}", writes.size(), error.what()));
+    }
+  }
+  return writes;
+}
 
 void add_face_routes(HttpServer& server, Runtime& runtime, Registry& registry, const Authorizer& authorizer,
                      const ReferenceCheck& find_format_error, const ReferenceMerge& merge_references) {

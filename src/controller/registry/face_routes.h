@@ -17,4 +17,8 @@ using ReferenceMerge = std::function<std::string(const std::string& current, con
 void add_face_routes(HttpServer& server, Runtime& runtime, Registry& registry, const Authorizer& authorizer,
                      const ReferenceCheck& find_format_error, const ReferenceMerge& merge_references = {});
 
+// For the body of POST /v1/faces/import. Throws RequestError.
+[[nodiscard]] std::vector<FaceWrite> parse_import(const std::string& body, const std::string& request_id,
+                                                  const ReferenceCheck& find_format_error);
+
 }  // namespace privacy_relay::registry

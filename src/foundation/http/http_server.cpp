@@ -34,7 +34,9 @@ class PendingReply {
 
   void send(const HttpResponse& response) {
     *pending_bytes_ -= std::exchange(byte_count_, 0);
-    reply_(response);
+    if (const HttpReply reply = std::exchange(reply_, nullptr)) {
+      reply(response);
+    }
   }
 
  private:
@@ -54,6 +56,7 @@ class HttpServer::Implementation {
                                                              }})) {}
 
   Router router;
+  Interceptor interceptor;
   std::size_t max_body_bytes = kMaxHttpRequestBodyBytes;
 
  private:
@@ -66,12 +69,23 @@ class HttpServer::Implementation {
   }
 
   void handle_request(const std::shared_ptr<HttpConnection>& connection, HttpRequest& request) const {
-    router.dispatch(request, [shared_connection = std::make_shared<std::weak_ptr<HttpConnection>>(
-                                  connection)](const HttpResponse& response) {
+    const HttpReply reply = [shared_connection = std::make_shared<std::weak_ptr<HttpConnection>>(connection)](
+                                const HttpResponse& response) {
       if (const auto open_connection = std::exchange(*shared_connection, {}).lock()) {
         open_connection->send_response(response);
       }
-    });
+    };
+    if (!interceptor) {
+      router.dispatch(request, reply);
+      return;
+    }
+    try {
+      interceptor(request, reply, [this](HttpRequest passed_request, const HttpReply& passed_reply) {
+        router.dispatch(passed_request, passed_reply);
+      });
+    } catch (const RequestError& error) {
+      reply(error.make_response());
+    }
   }
 
   EventLoop& loop_;
@@ -111,6 +125,10 @@ HttpServer::~HttpServer() = default;
 
 void HttpServer::set_max_body_bytes(std::size_t byte_count) {
   implementation_->max_body_bytes = byte_count;
+}
+
+void HttpServer::set_interceptor(Interceptor interceptor) {
+  implementation_->interceptor = std::move(interceptor);
 }
 
 void HttpServer::add_route(const std::string& method, const std::string& pattern, Handler handler) {

@@ -45,6 +45,11 @@ class HttpServer {
   // The request is valid only during the call.
   using DeferredHandler = std::function<void(const HttpRequest&, HttpReply)>;
 
+  // Gets each request before the routes, which it reaches through `dispatch`, also later or several times.
+  // It must reply, and may throw RequestError.
+  using Interceptor =
+      std::function<void(const HttpRequest&, const HttpReply&, const DeferredHandler& dispatch)>;
+
   // Throws std::runtime_error if `address` ("host:port") cannot be bound.
   HttpServer(EventLoop& loop, const std::string& address);
   HttpServer(const HttpServer&) = delete;
@@ -56,6 +61,7 @@ class HttpServer {
   // `pattern` is a path in which a segment "{name}" matches any segment, such as "/v1/faces/{creator}".
   void add_route(const std::string& method, const std::string& pattern, Handler handler);
   void add_deferred_route(const std::string& method, const std::string& pattern, DeferredHandler handler);
+  void set_interceptor(Interceptor interceptor);
 
  private:
   class Implementation;

@@ -68,6 +68,10 @@ void Router::dispatch(HttpRequest& request, const HttpReply& reply) const {
   reply(response);
 }
 
+std::string decode_path_segment(const std::string& segment) {
+  return decode_component(segment, false);
+}
+
 std::map<std::string, std::string> parse_query(const std::string& query) {
   std::map<std::string, std::string> parameters;
   for (const auto entry : absl::StrSplit(query, '&', absl::SkipEmpty())) {

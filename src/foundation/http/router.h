@@ -24,6 +24,7 @@ class Router {
   std::vector<Route> routes_;
 };
 
+[[nodiscard]] std::string decode_path_segment(const std::string& segment);
 // Parses "name=value&name=value". Of repeated names, the first is kept.
 [[nodiscard]] std::map<std::string, std::string> parse_query(const std::string& query);
 

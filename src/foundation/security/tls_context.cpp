@@ -54,9 +54,10 @@ int verify_role(int is_chain_valid, X509_STORE_CTX* verification) {
   }
   const X509* own_certificate = SSL_get_certificate(
       static_cast<SSL*>(X509_STORE_CTX_get_ex_data(verification, SSL_get_ex_data_X509_STORE_CTX_idx())));
-  // Controllers forward requests to other cells, where they have the rights of a client.
+  // Controllers forward requests to other cells, and read the audit logs of their relays.
   if (is_chain_valid == 1 && is_of_other_cell(X509_STORE_CTX_get0_cert(verification), own_certificate) &&
-      (kExpectedRole != Role::kController || get_certificate_role(own_certificate) != Role::kController)) {
+      ((kExpectedRole != Role::kController && kExpectedRole != Role::kRelay) ||
+       get_certificate_role(own_certificate) != Role::kController)) {
     X509_STORE_CTX_set_error(verification, X509_V_ERR_PERMITTED_VIOLATION);
     return 0;
   }
@@ -281,10 +282,12 @@ std::shared_ptr<const TlsContext::Credentials> TlsContext::get_credentials() con
 Role get_peer_role(const SSL* session) {
   const X509* certificate = SSL_get0_peer_certificate(session);
   const bool is_verified = certificate != nullptr && SSL_get_verify_result(session) == X509_V_OK;
-  return is_verified &&
-                 (SSL_is_server(session) == 0 || !is_of_other_cell(certificate, SSL_get_certificate(session)))
-             ? get_certificate_role(certificate)
-             : Role::kClient;
+  const Role role = is_verified ? get_certificate_role(certificate) : Role::kClient;
+  if (is_verified && SSL_is_server(session) == 1 &&
+      is_of_other_cell(certificate, SSL_get_certificate(session))) {
+    return role == Role::kController ? Role::kAdmin : Role::kClient;
+  }
+  return role;
 }
 
 }  // namespace privacy_relay

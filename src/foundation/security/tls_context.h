@@ -39,7 +39,7 @@ class TlsContext {
   [[nodiscard]] SslPointer create_server_session(
       InvalidCertificatePolicy policy = InvalidCertificatePolicy::kRefuse) const;
   // The handshake fails unless the server's certificate has `server_role`. Among the roles of cells it must
-  // also have this node's cell, except between two controllers.
+  // also have this node's cell, unless this is a controller and the server is a controller or a relay.
   [[nodiscard]] SslPointer create_client_session(Role server_role) const;
   // Gives a context that another library owns the same identity and checks as create_client_session().
   void configure_client_context(SSL_CTX* context, Role server_role) const;
@@ -76,7 +76,8 @@ class TlsContext {
   std::map<std::string, std::shared_ptr<DomainBinding>> domains_by_public_key_;
 };
 
-// Requires a completed handshake. To a server, a node of another cell is a Role::kClient.
+// Requires a completed handshake. To a server, a controller of another cell is a Role::kAdmin, and its
+// other nodes are a Role::kClient.
 [[nodiscard]] Role get_peer_role(const SSL* session);
 
 }  // namespace privacy_relay

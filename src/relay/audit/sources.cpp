@@ -20,15 +20,10 @@ constexpr Duration kRelayTimeout = 10s;
 // A relay that has not contacted a controller for this long counts as removed from then on.
 constexpr std::uint64_t kMaxSilenceNanoseconds = std::chrono::hours(24) / 1ns;
 
-KnownRelays list_relays(EventLoop& loop, const Config& config) {
-  std::vector<HttpCall> calls;
-  for (const ControllerAddresses& controller : config.controllers) {
-    calls.push_back(make_call(controller.http_address, kRelaysPath, RelayList(), kControllerTimeout));
-  }
-  HttpClient client(loop, Role::kController);
+// `results` are those of one cell's controllers. Sets `error` to the last failure.
+KnownRelays merge_relay_lists(std::span<const HttpResult> results, std::string& error) {
   KnownRelays known;
-  std::string error = "the controllers know no relay";
-  for (const HttpResult& result : send_calls(loop, client, std::move(calls))) {
+  for (const HttpResult& result : results) {
     RelayList list;
     if (!parse_response(result, list)) {
       error = describe_http_error(result);
@@ -50,9 +45,6 @@ KnownRelays list_relays(EventLoop& loop, const Config& config) {
       merged.set_start_unix_nanoseconds(start_time);
     }
     known.lists.push_back(std::move(list));
-  }
-  if (known.relays.empty()) {
-    throw std::runtime_error(fmt::format("cannot list the relays: {}; --directory needs no cluster", error));
   }
   return known;
 }
@@ -105,61 +97,111 @@ std::vector<std::string> list_incomplete_relays(const KnownRelays& known,
   return sources;
 }
 
+bool precedes_lists(const KnownRelays& known, std::uint64_t time) {
+  const auto list_count = std::ranges::count_if(
+      known.list_start_times, [time](std::uint64_t start_time) { return start_time <= time; });
+  return std::cmp_less_equal(2 * list_count, known.lists.size());
+}
+
 }  // namespace
 
-ClusterReader::ClusterReader(const Config& config, Role role)
+ClusterReader::ClusterReader(const Config& config, Role role, std::optional<CellId> only_cell)
     : loop_(std::make_shared<TlsContext>(config.key_directory, role, "", config.cell)),
-      client_(loop_, Role::kRelay),
-      known_(list_relays(loop_, config)) {}
-
-SourceErrors ClusterReader::query_relays(Report& report) {
-  std::erase_if(known_.relays, [&report](const auto& entry) {
-    const std::uint64_t contact_time = entry.second.contact_unix_nanoseconds();
-    return contact_time > 0 &&
-           contact_time + kMaxSilenceNanoseconds < report.get_query().first_unix_nanoseconds();
-  });
+      client_(loop_, Role::kRelay) {
+  const std::vector<CellAddresses> cells =
+      only_cell ? std::vector{CellAddresses{*only_cell,
+                                            config.select_cell(*only_cell).get_controller_http_addresses()}}
+                : config.get_cell_http_addresses();
   std::vector<HttpCall> calls;
-  std::vector<const RelayAddress*> relays;
-  for (const auto& [name, relay] : known_.relays) {
-    if (!failures_.contains(name)) {
-      calls.push_back(make_call(relay.http_address(), kQueryPath, report.get_context_query(), kRelayTimeout));
-      relays.push_back(&relay);
+  for (const CellAddresses& cell : cells) {
+    for (const std::string& address : cell.addresses) {
+      calls.push_back(make_call(address, kRelaysPath, RelayList(), kControllerTimeout));
     }
   }
-  SourceErrors errors;
-  std::map<std::string, std::vector<Interval>> coverage;  // By the name of the relay that emitted the frames.
+  HttpClient client(loop_, Role::kController);
+  const std::vector<HttpResult> results = send_calls(loop_, client, std::move(calls));
+  std::span<const HttpResult> remaining_results = results;
+  for (const CellAddresses& addresses : cells) {
+    Cell& cell = cells_.emplace_back();
+    cell.suffix = config.other_cells.empty() ? "" : fmt::format(" of cell {}", to_integer(addresses.id));
+    cell.error = "the controllers know no relay";
+    cell.known = merge_relay_lists(remaining_results.first(addresses.addresses.size()), cell.error);
+    remaining_results = remaining_results.subspan(addresses.addresses.size());
+    if (!cell.known.relays.empty()) {
+      cell.error.clear();
+    }
+  }
+  if (std::ranges::none_of(cells_, [](const Cell& cell) { return cell.error.empty(); })) {
+    throw std::runtime_error(
+        fmt::format("cannot list the relays: {}; --directory needs no cluster", cells_.front().error));
+  }
+}
+
+SourceErrors ClusterReader::query_relays(Report& report) {
+  std::vector<HttpCall> calls;
+  std::vector<std::pair<Cell*, const RelayAddress*>> relays;
+  for (Cell& cell : cells_) {
+    std::erase_if(cell.known.relays, [&report](const auto& entry) {
+      const std::uint64_t contact_time = entry.second.contact_unix_nanoseconds();
+      return contact_time > 0 &&
+             contact_time + kMaxSilenceNanoseconds < report.get_query().first_unix_nanoseconds();
+    });
+    for (const auto& [name, relay] : cell.known.relays) {
+      if (!cell.failures.contains(name)) {
+        calls.push_back(
+            make_call(relay.http_address(), kQueryPath, report.get_context_query(), kRelayTimeout));
+        relays.emplace_back(&cell, &relay);
+      }
+    }
+  }
+  // By the name of the relay that emitted the frames.
+  std::map<const Cell*, std::map<std::string, std::vector<Interval>>> coverage;
+  std::set<const Cell*> cells_with_records;
   auto entry = relays.begin();
   for (const HttpResult& result : send_calls(loop_, client_, std::move(calls))) {
-    const RelayAddress& relay = **entry++;
-    const std::string holder = fmt::format("relay {:?}", relay.name());
+    const auto [cell, relay] = *entry++;
+    const std::string holder = fmt::format("relay {:?}{}", relay->name(), cell->suffix);
     EvidenceList list;
-    if (relay.http_address().empty()) {
-      failures_[relay.name()] = holder + " has no audit log, or cannot reach the controllers' HTTP ports";
+    if (relay->http_address().empty()) {
+      cell->failures[relay->name()] =
+          holder + " has no audit log, or cannot reach the controllers' HTTP ports";
     } else if (!parse_response(result, list)) {
-      failures_[relay.name()] = fmt::format("{} did not answer: {}", holder, describe_http_error(result));
+      cell->failures[relay->name()] =
+          fmt::format("{} did not answer: {}", holder, describe_http_error(result));
     }
     // Another relay may have taken over the address, so the answer's name counts.
-    std::ranges::copy(list.coverage(), std::back_inserter(coverage[list.relay_name()]));
+    std::ranges::copy(list.coverage(), std::back_inserter(coverage[cell][list.relay_name()]));
     for (const Interval& interval : list.copy_coverage()) {
-      coverage[interval.relay_name()].push_back(interval);
+      coverage[cell][interval.relay_name()].push_back(interval);
     }
     for (const Evidence& evidence : list.items()) {
       report.add_evidence(evidence, holder);
+      cells_with_records.insert(cell);
     }
   }
-  for (const auto& [name, failure] : failures_) {
-    errors.failures.push_back(failure);
-  }
-  errors.incomplete_sources = list_incomplete_relays(known_, std::move(coverage), report.get_query());
-  const auto precedes_lists = [this](std::uint64_t time) {
-    const auto list_count = std::ranges::count_if(
-        known_.list_start_times, [time](std::uint64_t start_time) { return start_time <= time; });
-    return std::cmp_less_equal(2 * list_count, known_.lists.size());
-  };
+  SourceErrors errors;
   const std::uint64_t first_time = report.get_query().first_unix_nanoseconds();
-  errors.may_precede_lists = precedes_lists(first_time);
-  if (precedes_lists(std::max(report.get_first_record_time(), first_time))) {
-    errors.incomplete_sources.emplace_back("the list of relays on a majority of the controllers");
+  for (const Cell& cell : cells_) {
+    if (!cell.error.empty()) {
+      errors.failures.push_back(fmt::format("cannot list the relays{}: {}", cell.suffix, cell.error));
+      errors.incomplete_sources.push_back("the relays" + cell.suffix);
+      continue;
+    }
+    for (const auto& [name, failure] : cell.failures) {
+      errors.failures.push_back(failure);
+    }
+    for (const std::string& source :
+         list_incomplete_relays(cell.known, coverage[&cell], report.get_query())) {
+      errors.incomplete_sources.push_back(source + cell.suffix);
+    }
+    // A cell that was added later does not make another cell's records unconfirmed.
+    if (cells_with_records.empty() || cells_with_records.contains(&cell)) {
+      errors.may_precede_lists = errors.may_precede_lists || precedes_lists(cell.known, first_time);
+      if (precedes_lists(cell.known, std::max(report.get_first_record_time(), first_time))) {
+        errors.incomplete_sources.push_back("the list of relays on a majority of the controllers" +
+                                            cell.suffix);
+      }
+    }
   }
   return errors;
 }

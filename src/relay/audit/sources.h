@@ -25,20 +25,26 @@ struct KnownRelays {
   std::vector<RelayList> lists;
 };
 
-// Asks every relay that a controller knows. Its methods block.
+// Asks every relay that a controller of any cell knows, because a creator may have moved. Its methods block.
 class ClusterReader {
  public:
   // `role` is kAdmin or kController. Throws std::runtime_error if no controller answers.
-  ClusterReader(const Config& config, Role role);
+  ClusterReader(const Config& config, Role role, std::optional<CellId> only_cell = std::nullopt);
 
   // A relay that has failed once is not asked again, so it costs one timeout.
   SourceErrors query_relays(Report& report);
 
  private:
+  struct Cell {
+    std::string suffix;  // Names the cell in a message, unless the deployment has no other.
+    KnownRelays known;
+    std::string error;                            // Why known.relays is empty.
+    std::map<std::string, std::string> failures;  // By relay name.
+  };
+
   EventLoop loop_;
   HttpClient client_;
-  KnownRelays known_;
-  std::map<std::string, std::string> failures_;  // By relay name.
+  std::vector<Cell> cells_;
 };
 
 // Reads every archive and segment below `directory`.

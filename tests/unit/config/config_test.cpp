@@ -39,6 +39,25 @@ TEST(Config, FormattedValuesAreReadBack) {
   EXPECT_EQ(copy.controllers.at(0).http_address, "[::1]:2");
 }
 
+TEST(Config, SelectsACell) {
+  const std::string cell = "[[cells]]\nid = 3\ncontrollers = [{address = \"b:1\", http_address = \"b:2\"}]\n";
+  const Config config = parse_config(format_config(parse_config(kMinimal + cell, kPath)), kPath);
+  const Config selected = config.select_cell(CellId{3});
+  EXPECT_THAT(selected.get_controller_addresses(), testing::ElementsAre("b:1"));
+  EXPECT_EQ(selected.state_directory, config.state_directory / "cell-3");
+  EXPECT_THAT(selected.get_cell_ids(), testing::ElementsAre(CellId{0}, CellId{3}));
+  EXPECT_EQ(format_config(selected.select_cell(CellId{0})), format_config(config));
+  EXPECT_THROW(std::ignore = config.select_cell(CellId{1}), std::invalid_argument);
+  for (const auto& [text, expected_error] : std::vector<std::pair<std::string, std::string>>{
+           {cell + cell, "cells[1].id repeats the ID 3"},
+           {absl::StrReplaceAll(cell, {{"b:1", "a:1"}}), "cells[0].controllers[0].address repeats"},
+           {absl::StrReplaceAll(cell, {{"id = 3", "id = 0"}}), "cells[0].id must be an integer from 1"},
+           {"[[cells]]\nid = 1", "cells[0].controllers must have 1 to 9"}}) {
+    EXPECT_THAT([input = kMinimal + text] { std::ignore = parse_config(input, kPath); },
+                ThrowsMessage<std::runtime_error>(HasSubstr(expected_error)));
+  }
+}
+
 TEST(Config, AcceptsBomAndCrlf) {
   EXPECT_EQ(
       format_config(parse_config("\xEF\xBB\xBF" + absl::StrReplaceAll(kMinimal, {{"\n", "\r\n"}}), kPath)),

@@ -75,18 +75,20 @@ void AuditRoutes::handle_query(const HttpRequest& request, const HttpReply& repl
   query.set_first_unix_nanoseconds(first / 1ns);
   query.set_last_unix_nanoseconds(std::min(*end, now) / 1ns - 1);
   replies_.push_back(reply);
-  thread_.add_job([this, query](std::size_t /*thread_index*/, const std::stop_token& stop_token) {
-    HttpResponse response;
-    try {
-      response = read_page(config_, query, stop_token);
-    } catch (const std::runtime_error& error) {
-      response = make_error_response(503, error.what());
-    }
-    loop_.post([this, response = std::move(response)] {
-      replies_.front()(response);
-      replies_.pop_front();
-    });
-  });
+  // The loop's thread changes config_.other_cells.
+  thread_.add_job(
+      [this, query, config = config_](std::size_t /*thread_index*/, const std::stop_token& stop_token) {
+        HttpResponse response;
+        try {
+          response = read_page(config, query, stop_token);
+        } catch (const std::runtime_error& error) {
+          response = make_error_response(503, error.what());
+        }
+        loop_.post([this, response = std::move(response)] {
+          replies_.front()(response);
+          replies_.pop_front();
+        });
+      });
 }
 
 }  // namespace privacy_relay::controller

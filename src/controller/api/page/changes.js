@@ -16,11 +16,18 @@ export function setRefreshCallback(callback) {
   refreshTables = callback;
 }
 
+export const findOverrideVersion = ({ overrides, version }, key) =>
+  overrides.find(({ kind, target }) => `${kind} ${target}` === key).version ?? version;
+
 const fetchChange = async ({ method, path }) => (await sendRequest(path, { method, timeoutMs: CHANGE_TIMEOUT_MS })).json();
+
+// With several cells, a version is a list such as "0:17,1:5". That of a request has the entry of one cell.
+const parseVersions = (text) => text.split(",").map((entry) => entry.includes(":") ? entry.split(":") : ["0", entry]);
 
 // A removal can apply only to the version that it names, so any later list decides its outcome.
 function resolveRemoval(request, { version, fingerprints, is_complete: isComplete }) {
-  if (BigInt(version) <= BigInt(request.version)) {
+  const [[cell, requestVersion]] = parseVersions(request.version);
+  if (BigInt(new Map(parseVersions(version)).get(cell) ?? 0) <= BigInt(requestVersion)) {
     return;
   }
   if (request.key in fingerprints) {
@@ -52,7 +59,7 @@ export function resolveUnknownChanges(overview, overrideList) {
   for (const request of listUnknownRequests()) {
     if (request.node) {
       const isListed = overview.missing_nodes.some(({ role, name }) => `${role} ${name}` === request.node);
-      if (overview.admission && !isListed) {
+      if (overview.admission && !overview.missing_cells?.length && !isListed) {
         showSuccess(request, "done; it is no longer reported as missing.");
       }
     } else if (overrideList.fingerprints) {
@@ -71,9 +78,10 @@ export async function sendChange(request, { makeUndo, describeSuccess, repeatRem
     await refreshTables();
     showSuccess(request, describeSuccess?.(), makeUndo?.(body));
   } catch (error) {
-    const list = error.status === PRECONDITION_FAILED_STATUS ? await fetchJson("/v1/overrides").catch(() => null) : null;
+    const list = error.status === PRECONDITION_FAILED_STATUS ?
+      await fetchJson("/v1/overrides?partial=true").catch(() => null) : null;
     if (repeatRemoval && list && list.fingerprints[request.key] === request.fingerprint) {
-      await repeatRemoval(list.version);
+      await repeatRemoval(findOverrideVersion(list, request.key));
       return;
     }
     if (error.status < 500) {

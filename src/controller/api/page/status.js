@@ -30,9 +30,10 @@ function appendHistory(id, value) {
   getElement(id).setAttribute("points", points.join(" "));
 }
 
-function renderFigures({ admission, frames, findings, controller_index: controllerIndex }) {
+function renderFigures({ admission, frames, findings, cells, controller_index: controllerIndex }) {
   const noLeader = "Unknown while no controller leads";
-  setText("source", `Figures of controller ${controllerIndex}${admission ? ", the leader" : ""}`);
+  setText("source", cells ? `Figures of ${cells.filter(({ verdict }) => verdict).length} of ${cells.length} cells` :
+    `Figures of controller ${controllerIndex}${admission ? ", the leader" : ""}`);
   renderList(getElement("findings"), findings.map((finding, index) => ({ ...finding, key: String(index) })), "li",
     (item, { severity, text }) => setText(Object.assign(item, { className: severity }), text));
   setText("stream-count", admission ? formatInteger(admission.stream_count) : "–");
@@ -69,8 +70,8 @@ async function refreshStatus() {
     const overviewPath = `/v1/overview?${new URLSearchParams({ search: getSearchText() })}`;
     // Only the overrides need the store.
     const [overview, { workers }, { relays }, overrideList] = await Promise.all([
-      ...[overviewPath, "/v1/workers", "/v1/relays"].map(fetchJson),
-      fetchJson("/v1/overrides").catch(({ message }) => ({ overrides: [], error: message }))]);
+      ...[overviewPath, "/v1/workers?partial=true", "/v1/relays?partial=true"].map(fetchJson),
+      fetchJson("/v1/overrides?partial=true").catch(({ message }) => ({ overrides: [], error: message }))]);
     if (refreshIndex < lastRenderedRefresh) {
       return;
     }

@@ -1,5 +1,6 @@
 // The lists of streams, nodes and overrides.
 import { makeForgetAction, makeOverrideAction, setReadyRelays } from "/actions.js";
+import { findOverrideVersion } from "/changes.js";
 import { createElement, formatInteger, getElement, renderList, setText } from "/dom.js";
 import { selectCreator } from "/picture.js";
 
@@ -114,22 +115,37 @@ function renderRelays(relays, overview, makeAction) {
 }
 
 function renderControlNodes(overview) {
-  const makeRows = (role, nodes) => nodes.map((node, index) => ({
-    key: `${role}-${index}`,
+  const getName = (role, node, nodes) =>
+    `${node.cell ? `cell-${node.cell}-` : ""}${role}-${nodes.filter(({ cell }) => cell === node.cell).indexOf(node)}`;
+  const makeRows = (role, nodes) => nodes.map((node) => ({
+    key: node.address,
     needsAttention: Boolean(node.error),
-    cells: [`${role}-${index}`, node.error ? "not serving" : node.is_leader ? "leader" : "follower", node.address],
+    cells: [getName(role, node, nodes), node.error ? "not serving" : node.is_leader ? "leader" : "follower", node.address],
   }));
   renderTable("control-nodes",
     [...makeRows("controller", overview.controllers), ...makeRows("store", overview.store.members)]);
 }
 
-export function renderTables({ overview, workers, relays, overrides, version, fingerprints, error, is_complete: isComplete }) {
+function renderCells({ cells }) {
+  getElement("cell-section").hidden = !cells;
+  renderTable("cells", (cells ?? []).map(({ cell, verdict, admission }) => ({
+    key: String(cell),
+    needsAttention: verdict !== "healthy",
+    cells: [cell, verdict ?? "does not answer",
+      ...admission ? [admission.stream_count, admission.room_stream_count].map(formatInteger) : ["–", "–"]],
+  })));
+}
+
+export function renderTables({ overview, workers, relays, overrides, version, fingerprints, error,
+  is_complete: isComplete, missing_cells: missingCells }) {
   setReadyRelays(overview.ready_relays);
-  const unknownCause = error ?? (isComplete ? "" : "no relay has reported to this controller");
+  const unknownCause = error ?? (missingCells?.length ? `cell ${missingCells[0].cell} does not answer` :
+    isComplete ? "" : "no relay has reported to this controller");
   const overrideKeys = new Set(overrides.map(({ kind, target }) => `${kind} ${target}`));
   const isSet = (kind, target) => overrideKeys.has(`${kind} ${target}`);
-  const makeAction = (kind, target) =>
-    makeOverrideAction(kind, target, isSet(kind, target) ? { version, fingerprint: fingerprints[`${kind} ${target}`] } : null);
+  const makeAction = (kind, target) => makeOverrideAction(kind, target, isSet(kind, target) ? {
+    version: findOverrideVersion({ overrides, version }, `${kind} ${target}`), fingerprint: fingerprints[`${kind} ${target}`],
+  } : null);
   renderStreams(overview, makeAction);
   renderWorkers(workers, overview, makeAction, isSet);
   renderRelays(relays, overview, makeAction);
@@ -141,4 +157,5 @@ export function renderTables({ overview, workers, relays, overrides, version, fi
     setText("overrides-note", `${overrides.length ? "Others may be missing" : "Unknown"}, because ${unknownCause}.`);
   }
   renderControlNodes(overview);
+  renderCells(overview);
 }
