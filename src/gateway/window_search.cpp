@@ -11,13 +11,6 @@ constexpr int kWindowStep = 32;
 constexpr double kWindowMargin = 0.4;
 constexpr double kMinOutlineMargin = 0.15;
 
-Box enclose_boxes(const Box& first, const Box& second) {
-  const int left = std::min(first.left, second.left);
-  const int top = std::min(first.top, second.top);
-  return {left, top, std::max(first.get_right(), second.get_right()) - left,
-          std::max(first.get_bottom(), second.get_bottom()) - top};
-}
-
 Box create_window(const Box& face, const Box& scene_box) {
   const int margin =
       std::max(kWindowStep / 2, static_cast<int>(kWindowMargin * std::max(face.width, face.height)));

@@ -3,6 +3,7 @@
 #include <turbojpeg.h>
 
 #include <cstring>
+#include <utility>
 
 #include "content/picture/drawing.h"
 
@@ -12,6 +13,8 @@ namespace {
 constexpr std::string_view kMagic = "JPG1";
 constexpr std::size_t kPrefixBytes = kMagic.size() + sizeof(std::uint32_t);
 constexpr int kQuality = 85;
+// For a scene that exceeds one bit for each pixel. journal/gateway-cost.md has its effect on detection.
+constexpr int kDetailedSceneQuality = 65;
 
 using JpegHandle = std::unique_ptr<void, decltype(&tjDestroy)>;
 
@@ -26,16 +29,24 @@ std::pair<std::array<Byte*, 3>, std::array<int, 3>> list_planes(const BasicPictu
 Buffer compress_payload(ByteView payload) {
   const PictureView picture = view_picture(payload);
   const auto [width, height] = picture.get_size();
-  unsigned long jpeg_bytes = tjBufSize(width, height, TJSAMP_420);
-  Buffer output = Buffer::allocate(kPrefixBytes + jpeg_bytes);
+  const unsigned long max_jpeg_bytes = tjBufSize(width, height, TJSAMP_420);
+  Buffer output = Buffer::allocate(kPrefixBytes + max_jpeg_bytes);
   const auto mode = static_cast<std::uint32_t>(parse_picture_header(payload).value().timestamp.count());
   std::memcpy(std::ranges::copy(kMagic, output.mutable_view().data()).out, &mode, sizeof(mode));
   unsigned char* jpeg = output.mutable_view().data() + kPrefixBytes;
   auto [planes, strides] = list_planes(picture);
   const JpegHandle compressor(tjInitCompress(), tjDestroy);
-  if (tjCompressFromYUVPlanes(compressor.get(), planes.data(), width, strides.data(), height, TJSAMP_420,
-                              &jpeg, &jpeg_bytes, kQuality, TJFLAG_NOREALLOC) != 0) {
-    throw std::runtime_error(std::string("cannot compress a thumbnail: ") + tjGetErrorStr2(compressor.get()));
+  unsigned long jpeg_bytes = 0;
+  for (const int quality : {kQuality, kDetailedSceneQuality}) {
+    jpeg_bytes = max_jpeg_bytes;
+    if (tjCompressFromYUVPlanes(compressor.get(), planes.data(), width, strides.data(), height, TJSAMP_420,
+                                &jpeg, &jpeg_bytes, quality, TJFLAG_NOREALLOC) != 0) {
+      throw std::runtime_error(std::string("cannot compress a thumbnail: ") +
+                               tjGetErrorStr2(compressor.get()));
+    }
+    if (std::cmp_less_equal(8 * jpeg_bytes, width * height)) {
+      break;
+    }
   }
   return output.slice(0, kPrefixBytes + jpeg_bytes);
 }

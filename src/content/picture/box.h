@@ -28,6 +28,14 @@ struct Box {
           std::max(0, std::min(first.get_bottom(), second.get_bottom()) - top)};
 }
 
+// Returns the smallest box that contains both.
+[[nodiscard]] inline Box enclose_boxes(const Box& first, const Box& second) {
+  const int left = std::min(first.left, second.left);
+  const int top = std::min(first.top, second.top);
+  return {left, top, std::max(first.get_right(), second.get_right()) - left,
+          std::max(first.get_bottom(), second.get_bottom()) - top};
+}
+
 [[nodiscard]] inline bool contains_box(const Box& outer, const Box& inner) {
   return intersect_boxes(outer, inner) == inner;
 }

@@ -11,8 +11,8 @@ namespace {
 // The obscured scene has this many colors along its shorter side. No face can be larger than that side, so
 // this bounds the resolution of a face that the detector misses.
 constexpr int kCellsPerShortSide = 5;
-// The same holds around a shown person: each part has at most this many across, whatever face it may hold.
-// See journal/soft-masks.md.
+// The same holds for a cover and around a shown person: each part has at most this many across, whatever face
+// it may hold. See journal/soft-masks.md.
 constexpr int kCellsPerBodyPart = 6;
 constexpr int kMinCellSide = 8;
 // A cover fades over this fraction of its own shorter side, but at most of the picture's.
@@ -40,44 +40,100 @@ Box extend_box(const Box& box, double sides, double top, double bottom) {
           box.height + upper + static_cast<int>(box.height * bottom)};
 }
 
+int get_fade_width(const Box& cover, PictureSize size) {
+  return std::min(std::min(cover.width, cover.height) / kFadeDivisor,
+                  std::min(size.width, size.height) / kMaxFadeDivisor);
+}
+
 void remove_cover(AlphaMap& alphas, const Box& box, PictureSize size) {
-  const int side = std::min(box.width, box.height);
-  alphas.remove_box(box, side / 4,
-                    std::min(side / kFadeDivisor, std::min(size.width, size.height) / kMaxFadeDivisor));
+  alphas.remove_box(box, std::min(box.width, box.height) / 4, get_fade_width(box, size));
+}
+
+// Square cells over a part of a picture. They are fixed to the picture and have few sizes, so that many
+// frames of a still scene tell little more than one.
+struct Grid {
+  Grid(const Box& box, int min_cell_side, PictureSize size) {
+    min_cell_side = std::max(min_cell_side, kMinCellSide);
+    const int power = static_cast<int>(std::bit_ceil<unsigned>(min_cell_side));
+    cell_side = 3 * power / 4 >= min_cell_side ? 3 * power / 4 : power;
+    area = align_box(box, cell_side, size);
+  }
+
+  [[nodiscard]] bool is_finer_than_scene(PictureSize size) const {
+    return std::min(area.width, area.height) >= cell_side &&
+           cell_side * kCellsPerShortSide < std::min(size.width, size.height);
+  }
+
+  // `output` has the size of `area`.
+  void draw_means(const PictureView& input, const MutablePictureView& output) const {
+    draw_cell_means(input.crop(area), area.width / cell_side, area.height / cell_side, output);
+  }
+
+  int cell_side = 0;
+  Box area;
+};
+
+// Gives each cover the colors of its own surroundings. Covers that touch share the largest cells among them.
+void draw_covers(const PictureView& input, const MutablePictureView& output, const std::vector<Box>& covers) {
+  const PictureSize size = input.get_size();
+  std::vector<Grid> grids;  // Disjoint.
+  for (const Box& cover : covers) {
+    const int fade = get_fade_width(cover, size);
+    Grid grid({cover.left - fade, cover.top - fade, cover.width + 2 * fade, cover.height + 2 * fade},
+              std::min({cover.width, cover.height, kMaxPictureSide}) / kCellsPerBodyPart, size);
+    const auto is_overlapped = [&](const Grid& other) {
+      return intersect_boxes(grid.area, other.area).get_area() > 0;
+    };
+    for (auto other = std::ranges::find_if(grids, is_overlapped); other != grids.end();
+         other = std::ranges::find_if(grids, is_overlapped)) {
+      grid = {enclose_boxes(grid.area, other->area), std::max(grid.cell_side, other->cell_side), size};
+      grids.erase(other);
+    }
+    grids.push_back(grid);
+  }
+  for (const Grid& grid : grids) {
+    if (grid.is_finer_than_scene(size)) {
+      grid.draw_means(input, output.crop(grid.area));
+    }
+  }
 }
 
 // Draws the ellipse of `box` from cells of at least `min_cell_side` pixels, unless the scene's are as small.
-// The grid is fixed to the picture and has few sizes, so that many frames of a still scene tell little more
-// than one.
 void draw_out_of_focus(const PictureView& input, const MutablePictureView& output, const Box& box,
                        int min_cell_side, const std::vector<Box>& strangers) {
-  const PictureSize size = input.get_size();
-  min_cell_side = std::max(min_cell_side, kMinCellSide);
-  const int power = static_cast<int>(std::bit_ceil<unsigned>(min_cell_side));
-  const int cell_side = 3 * power / 4 >= min_cell_side ? 3 * power / 4 : power;
-  const Box area = align_box(box, cell_side, size);
-  if (std::min(area.width, area.height) < cell_side ||
-      cell_side * kCellsPerShortSide >= std::min(size.width, size.height)) {
+  const Grid grid(box, min_cell_side, input.get_size());
+  if (!grid.is_finer_than_scene(input.get_size())) {
     return;
   }
-  AlphaMap alphas(area, false);
+  AlphaMap alphas(grid.area, false);
   alphas.add_ellipse(box, 0.6F);
   for (const Box& stranger : strangers) {
     remove_cover(alphas, get_head_box(stranger), input.get_size());
   }
-  const Buffer reduced =
-      create_picture({.size = {area.width, area.height}}, [&](const MutablePictureView& picture) {
-        draw_cell_means(input.crop(area), area.width / cell_side, area.height / cell_side, picture);
-      });
-  alphas.blend_picture(view_picture(reduced.view()), output.crop(area));
+  const Buffer reduced = create_picture({.size = {grid.area.width, grid.area.height}},
+                                        std::bind_front(&Grid::draw_means, grid, input));
+  alphas.blend_picture(view_picture(reduced.view()), output.crop(grid.area));
 }
 
 void draw_silhouette(const PictureView& input, const MutablePictureView& output, const Box& outline,
-                     const std::vector<Box>& strangers) {
-  const Box shoulders = move_box(extend_box(outline, 1.5, 0, 1.2), 0, outline.height * 3 / 4);
-  const Box neck = move_box(extend_box(outline, 0.2, 0, 0), 0, outline.height * 2 / 3);
-  for (const Box& part : {shoulders, neck}) {
-    draw_out_of_focus(input, output, part, std::max(part.width, part.height) / kCellsPerBodyPart, strangers);
+                     const Mask& mask, const std::vector<Box>& strangers) {
+  if (mask.shows_scene) {
+    // It shows only in covers, each of which is 1.8 times as wide as its face.
+    const Box surroundings = extend_box(outline, 1.1, 0.9, 0.9);
+    int face_width = outline.width;
+    for (const Box& cover : mask.hidden_boxes) {
+      if (intersect_boxes(cover, surroundings).get_area() > 0) {
+        face_width = std::max(face_width, std::min({cover.width, cover.height, kMaxPictureSide}) * 5 / 9);
+      }
+    }
+    draw_out_of_focus(input, output, surroundings, face_width / kCellsPerBodyPart, strangers);
+  } else {
+    const Box shoulders = move_box(extend_box(outline, 1.5, 0, 1.2), 0, outline.height * 3 / 4);
+    const Box neck = move_box(extend_box(outline, 0.2, 0, 0), 0, outline.height * 2 / 3);
+    for (const Box& part : {shoulders, neck}) {
+      draw_out_of_focus(input, output, part, std::max(part.width, part.height) / kCellsPerBodyPart,
+                        strangers);
+    }
   }
   // The face fills all of this box but a rim, which is widest above it.
   const Box head = extend_box(outline, 0.3, 0.35, 0.2);
@@ -115,8 +171,11 @@ Buffer apply_mask(ByteView input, const Mask& mask) {
     const int short_side = std::min(width, height);
     draw_cell_means(source, width * kCellsPerShortSide / short_side, height * kCellsPerShortSide / short_side,
                     output);
+    if (mask.shows_scene) {
+      draw_covers(source, output, mask.hidden_boxes);
+    }
     for (const ShownFace& shown : mask.shown_faces) {
-      draw_silhouette(source, output, shown.outline, list_strangers(mask, shown));
+      draw_silhouette(source, output, shown.outline, mask, list_strangers(mask, shown));
     }
     if (mask.shows_scene) {
       AlphaMap alphas({0, 0, width, height}, true);

@@ -23,7 +23,7 @@ struct ShownFace {
 // In the pixels of the input picture. The default shows nothing.
 struct Mask {
   bool shows_scene = false;  // If false, the scene is reduced to a few colors.
-  // Each is reduced in that way too. Its corners have a radius of 1/4 of its shorter side, and it fades
+  // Each is reduced to a few colors too. Its corners have a radius of 1/4 of its shorter side, and it fades
   // outward.
   std::vector<Box> hidden_boxes;
   std::vector<ShownFace> shown_faces;

@@ -35,6 +35,7 @@ constexpr int kMaxTileWidth = 8;
 using Floats = float __attribute__((vector_size(4 * kLaneCount)));
 using Integers = std::int32_t __attribute__((vector_size(4 * kLaneCount)));
 using Shorts = std::int16_t __attribute__((vector_size(2 * kLaneCount)));
+using WideShorts = std::int16_t __attribute__((vector_size(4 * kLaneCount)));
 
 template <typename Value>
 Value load_value(const void* address) {
@@ -76,8 +77,25 @@ Shorts round_to_shorts(Floats values) {
 #endif
 }
 
+// Returns sums + values * fractions / 2^15, rounded and with saturation.
+WideShorts add_fractions(WideShorts sums, WideShorts values, WideShorts fractions) {
+#if defined(__AVX512VNNI__)
+  return WideShorts(
+      _mm512_adds_epi16(__m512i(sums), _mm512_mulhrs_epi16(__m512i(values), __m512i(fractions))));
+#elif defined(__AVX2__)
+  return WideShorts(
+      _mm256_adds_epi16(__m256i(sums), _mm256_mulhrs_epi16(__m256i(values), __m256i(fractions))));
+#else
+  for (int lane = 0; lane < 2 * kLaneCount; ++lane) {
+    const int sum = sums[lane] + ((values[lane] * fractions[lane] + 0x4000) >> 15);
+    sums[lane] = static_cast<std::int16_t>(sum > INT16_MAX ? INT16_MAX : sum < INT16_MIN ? INT16_MIN : sum);
+  }
+  return sums;
+#endif
+}
+
 // Applies the activation of one vector of channels, and stores it.
-template <bool IsInteger, bool HasSlopes>
+template <bool IsInteger, bool HasSlopes, bool HasRelu = false>
 class OutputWriter {
  public:
   OutputWriter(const RowJob& job, std::ptrdiff_t channel)
@@ -91,7 +109,7 @@ class OutputWriter {
     }
     if constexpr (IsInteger) {
       const Shorts shorts = round_to_shorts(values);
-      store_value(output_ + x * pixel_bytes_, HasSlopes ? shorts : shorts > 0 ? shorts : 0);
+      store_value(output_ + x * pixel_bytes_, !HasRelu ? shorts : shorts > 0 ? shorts : 0);
     } else {
       store_value(output_ + x * pixel_bytes_, values);
     }
@@ -217,6 +235,33 @@ void filter_channels(const RowJob job) {
   }
 }
 
+void filter_integer_row(const RowJob& job) {
+  const std::ptrdiff_t channel_count = job.channel_count;
+  const std::ptrdiff_t period = channel_count < kMaxShortLaneCount ? kMaxShortLaneCount : channel_count;
+  const std::ptrdiff_t value_count = job.width * channel_count;
+  auto* const output = static_cast<std::int16_t*>(job.output);
+  const std::int16_t* rows[3];
+  for (int row = 0; row < 3; ++row) {
+    rows[row] = static_cast<const std::int16_t*>(job.input_rows[row]);
+  }
+  for (std::ptrdiff_t phase = 0; phase < period; phase += 2 * kLaneCount) {
+    WideShorts weights[10];
+    for (int tap = 0; tap < 10; ++tap) {
+      weights[tap] =
+          load_value<WideShorts>(static_cast<const std::int16_t*>(job.weights) + tap * period + phase);
+    }
+    for (std::ptrdiff_t index = phase; index < value_count; index += period) {
+      WideShorts sums = weights[9];
+#pragma GCC unroll 9
+      for (int tap = 0; tap < 9; ++tap) {
+        sums = add_fractions(sums, load_value<WideShorts>(rows[tap / 3] + index + tap % 3 * channel_count),
+                             weights[tap]);
+      }
+      store_value(output + index, sums > 0 ? sums : 0);
+    }
+  }
+}
+
 template <bool IsDense>
 void convolve_row(const RowJob& job) {
   const auto convolve = [&]<typename Writer>(const Writer* /*type*/) {
@@ -228,6 +273,8 @@ void convolve_row(const RowJob& job) {
   };
   if (job.is_output_integer && job.negative_slopes != nullptr) {
     convolve(static_cast<OutputWriter<true, true>*>(nullptr));
+  } else if (job.has_relu) {
+    convolve(static_cast<OutputWriter<true, false, true>*>(nullptr));
   } else if (job.is_output_integer) {
     convolve(static_cast<OutputWriter<true, false>*>(nullptr));
   } else if (job.negative_slopes != nullptr) {
@@ -254,7 +301,8 @@ void pool_rows(const std::int16_t* upper, const std::int16_t* lower, std::int16_
 
 }  // namespace
 
-const RowKernels PRIVACY_RELAY_KERNELS = {kLaneCount, convolve_row<true>, convolve_row<false>, pool_rows};
+const RowKernels PRIVACY_RELAY_KERNELS = {kLaneCount, convolve_row<true>, convolve_row<false>,
+                                          filter_integer_row, pool_rows};
 
 }  // namespace privacy_relay
 // NOLINTEND(modernize-avoid-c-arrays,portability-simd-intrinsics)

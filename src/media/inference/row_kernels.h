@@ -5,6 +5,9 @@
 
 namespace privacy_relay {
 
+// The int16 values of the widest vector.
+inline constexpr int kMaxShortLaneCount = 32;
+
 // One output row of a convolution. Rows hold their values by column and channel.
 struct RowJob {
   const void* const* input_rows;  // One for each row of the window, starting at the padding.
@@ -15,7 +18,8 @@ struct RowJob {
   // By channel. The output is sum * factor + bias, and is multiplied by the slope if it is negative.
   const float* factors;  // Only for a dense convolution.
   const float* biases;
-  const float* negative_slopes;  // Null for a ReLU if `is_output_integer`, and otherwise for no activation.
+  const float* negative_slopes;  // Null unless the activation is a PReLU.
+  bool has_relu;                 // Only if `is_output_integer`.
   void* output;
   bool is_output_integer;  // int16 with saturation, or else float.
   int width;
@@ -29,6 +33,10 @@ struct RowKernels {
   // The window is 3 x 3, with a stride of 1 or 2. The input is float. So are the weights, by row, column and
   // channel.
   void (*convolve_depthwise)(const RowJob& job);
+  // The same with a stride of 1 and a ReLU, in int16. The weights are fractions of 2^15, by row, column and
+  // channel, and the biases follow them. 16 channels are stored twice; other counts, and the values of a row,
+  // are multiples of kMaxShortLaneCount.
+  void (*convolve_integer_depthwise)(const RowJob& job);
   // Writes `width` maxima of 2 x 2 pixels.
   void (*pool_rows)(const std::int16_t* upper, const std::int16_t* lower, std::int16_t* output, int width,
                     int channel_count);

@@ -22,6 +22,16 @@ bool is_depthwise(const Layer& layer) {
   return layer.kind == Layer::Kind::kConvolution && layer.group_count > 1;
 }
 
+// Such a layer reads int16, which halves its instructions and the bytes of its rows.
+bool is_integer_depthwise(const Layer& layer) {
+  return is_depthwise(layer) && layer.has_relu && layer.stride == 1 &&
+         (layer.group_count == 16 || layer.group_count % kMaxShortLaneCount == 0);
+}
+
+bool reads_floats(const Layer& layer) {
+  return is_depthwise(layer) && !is_integer_depthwise(layer);
+}
+
 bool is_supported(const Layer& layer, int input_channel_count, bool is_input_integer,
                   bool is_output_integer) {
   if (layer.kind != Layer::Kind::kConvolution) {
@@ -30,10 +40,10 @@ bool is_supported(const Layer& layer, int input_channel_count, bool is_input_int
            (is_pool || layer.kind == Layer::Kind::kUpsample || layer.kind == Layer::Kind::kAdd);
   }
   const auto channel_count = static_cast<int>(layer.biases.size());
-  return channel_count % 16 == 0 && layer.window <= kMaxWindow && is_input_integer != is_depthwise(layer) &&
+  return channel_count % 16 == 0 && layer.window <= kMaxWindow && is_input_integer != reads_floats(layer) &&
          std::ssize(layer.weights) ==
              channel_count * (input_channel_count / layer.group_count) * layer.window * layer.window &&
-         (!layer.negative_slopes.empty() || layer.has_relu == is_output_integer) &&
+         (!layer.has_relu || is_output_integer) &&
          (!is_depthwise(layer) ||
           (layer.group_count == channel_count && layer.window == 3 && layer.stride <= 2));
 }
@@ -73,7 +83,7 @@ PackedModel::PackedModel(const std::vector<Layer>& layers, const FixedPointForma
     for (const std::size_t input : layer.inputs) {
       Stage& source = stages_.at(input);
       ++source.reader_count;
-      source.is_integer = !is_depthwise(layer);
+      source.is_integer = !reads_floats(layer);
       source.reader_window = std::max(source.reader_window, layer.window);
       source.reader_padding = std::max(source.reader_padding, layer.padding);
     }
@@ -86,9 +96,10 @@ PackedModel::PackedModel(const std::vector<Layer>& layers, const FixedPointForma
   for (std::size_t tensor = 1; tensor < stages_.size(); ++tensor) {
     Stage& stage = stages_[tensor];
     Layer& layer = stage.layer = layers[tensor - 1];
-    const Stage& source = stages_[layer.inputs.at(0)];
+    Stage& source = stages_[layer.inputs.at(0)];
     stage.is_integer = stage.is_integer && stage.reader_count > 0;
-    if (!is_supported(layer, source.channel_count, source.is_integer, stage.is_integer)) {
+    if (!is_supported(layer, source.channel_count, source.is_integer, stage.is_integer) ||
+        (is_depthwise(layer) && (source.factors.empty() || source.reader_count > 1))) {
       throw std::invalid_argument("layer " + std::to_string(tensor - 1) + " of the network is not supported");
     }
     stage.channel_count = layer.biases.empty() ? source.channel_count : static_cast<int>(layer.biases.size());
@@ -97,10 +108,12 @@ PackedModel::PackedModel(const std::vector<Layer>& layers, const FixedPointForma
     }
     const std::vector<float> weights = std::move(layer.weights);
     const float gain = get_scale(tensor) / get_scale(layer.inputs[0]);
-    if (is_depthwise(layer)) {
-      stage.depthwise_weights.resize(weights.size());
+    if (is_integer_depthwise(layer)) {
+      pack_depthwise_fractions(weights, source, stage);
+    } else if (is_depthwise(layer)) {
+      stage.float_weights.resize(weights.size());
       for (std::size_t index = 0; index < weights.size(); ++index) {
-        stage.depthwise_weights[index % 9 * stage.channel_count + index / 9] = weights[index] * gain;
+        stage.float_weights[index % 9 * stage.channel_count + index / 9] = weights[index] * gain;
       }
     } else if (layer.kind == Layer::Kind::kConvolution) {
       pack_dense_weights(weights, gain, stage);
@@ -115,7 +128,7 @@ void PackedModel::pack_dense_weights(const std::vector<float>& weights, float ga
   const std::size_t lane_count = kernels_.lane_count;
   const std::size_t filter_size = weights.size() / stage.channel_count;
   stage.pair_count = static_cast<int>(pair_count);
-  stage.dense_weights.resize(stage.channel_count * window * pair_count * 2);
+  stage.integer_weights.resize(stage.channel_count * window * pair_count * 2);
   for (std::size_t channel = 0; channel < stage.layer.biases.size(); ++channel) {
     const float* weight = &weights[channel * filter_size];
     const auto norm =
@@ -127,10 +140,32 @@ void PackedModel::pack_dense_weights(const std::vector<float>& weights, float ga
         for (std::size_t column = 0; column < window; ++column) {
           const std::size_t value = column * input_channel_count + input_channel;
           const std::size_t pair = (channel / lane_count * window + row) * pair_count + value / 2;
-          stage.dense_weights[(pair * lane_count + channel % lane_count) * 2 + value % 2] =
+          stage.integer_weights[(pair * lane_count + channel % lane_count) * 2 + value % 2] =
               static_cast<std::int16_t>(std::lrint(*weight++ * scale));
         }
       }
+    }
+  }
+}
+
+void PackedModel::pack_depthwise_fractions(const std::vector<float>& weights, Stage& source, Stage& stage) {
+  constexpr std::size_t kTapCount = 9;
+  const std::size_t channel_count = stage.channel_count;
+  const std::size_t period = std::max<std::size_t>(channel_count, kMaxShortLaneCount);
+  stage.integer_weights.resize((kTapCount + 1) * period);
+  const auto to_short = [](float value) {
+    return static_cast<std::int16_t>(std::clamp<long>(std::lrint(value), -INT16_MAX, INT16_MAX));
+  };
+  for (std::size_t channel = 0; channel < channel_count; ++channel) {
+    const std::span taps = std::span(weights).subspan(channel * kTapCount, kTapCount);
+    const float gain = std::max({std::ranges::max(taps), -std::ranges::min(taps), 1e-20F});
+    source.factors[channel] *= gain;
+    source.layer.biases[channel] *= gain;
+    for (std::size_t lane = channel; lane < period; lane += channel_count) {
+      for (std::size_t tap = 0; tap < kTapCount; ++tap) {
+        stage.integer_weights[tap * period + lane] = to_short(taps[tap] / gain * (INT16_MAX + 1));
+      }
+      stage.integer_weights[kTapCount * period + lane] = to_short(stage.layer.biases[channel]);
     }
   }
 }
@@ -146,7 +181,8 @@ StreamedNetwork::StreamedNetwork(const PackedModel& model, int width, int height
     Rows rows{.width = layer.inputs.empty() ? width : scale_side(tensors_[layer.inputs[0]].width),
               .height = layer.inputs.empty() ? height : scale_side(tensors_[layer.inputs[0]].height),
               .pixel_bytes = stage.channel_count * (stage.is_integer ? sizeof(std::int16_t) : sizeof(float))};
-    if (layer.kind == Layer::Kind::kAdd && tensors_[layer.inputs.at(1)].width != rows.width) {
+    if ((layer.kind == Layer::Kind::kAdd && tensors_[layer.inputs.at(1)].width != rows.width) ||
+        (is_integer_depthwise(layer) && rows.width * stage.channel_count % kMaxShortLaneCount != 0)) {
       throw std::invalid_argument("the network cannot read a width of " + std::to_string(width));
     }
     const bool is_streamed = stage.reader_count == 1 && rows.width * rows.height >= kMinStreamedPixelCount;
@@ -225,17 +261,21 @@ void StreamedNetwork::convolve_row(std::size_t tensor, int y, void* output) {
     input_rows[row] = pull_row<std::byte>(source, y * layer.stride - layer.padding + row) -
                       layer.padding * tensors_[source].pixel_bytes;
   }
-  const bool is_dense = !is_depthwise(layer);
-  (is_dense ? model_.kernels_.convolve_dense : model_.kernels_.convolve_depthwise)(
+  const RowKernels& kernels = model_.kernels_;
+  const bool has_float_weights = !stage.float_weights.empty();
+  (has_float_weights     ? kernels.convolve_depthwise
+   : is_depthwise(layer) ? kernels.convolve_integer_depthwise
+                         : kernels.convolve_dense)(
       {.input_rows = input_rows.data(),
        .window = layer.window,
        .input_step = layer.stride * model_.stages_[source].channel_count,
        .pair_count = stage.pair_count,
-       .weights =
-           is_dense ? static_cast<const void*>(stage.dense_weights.data()) : stage.depthwise_weights.data(),
+       .weights = !has_float_weights ? static_cast<const void*>(stage.integer_weights.data())
+                                     : stage.float_weights.data(),
        .factors = stage.factors.data(),
        .biases = layer.biases.data(),
        .negative_slopes = layer.negative_slopes.empty() ? nullptr : layer.negative_slopes.data(),
+       .has_relu = layer.has_relu,
        .output = output,
        .is_output_integer = stage.is_integer,
        .width = tensors_[tensor].width,

@@ -30,8 +30,7 @@ class PackedModel {
  public:
   // It supports these layers, with multiples of 16 output channels, and throws std::invalid_argument for
   // others: dense convolutions, depthwise ones of 3 x 3, maxima of 2 x 2, upsampling, and sums of equal
-  // shapes. The input of a depthwise convolution must be a convolution. Every other layer must read activated
-  // values.
+  // shapes. The input of a depthwise convolution must be a dense convolution without another reader.
   PackedModel(const std::vector<Layer>& layers, const FixedPointFormat& format,
               const RowKernels& kernels = *list_row_kernels().front());
 
@@ -49,12 +48,14 @@ class PackedModel {
     int reader_count = 0;
     int reader_window = 0;  // The largest of the readers, and likewise the padding.
     int reader_padding = 0;
-    AlignedVector<std::int16_t> dense_weights;
-    AlignedVector<float> depthwise_weights;
+    AlignedVector<std::int16_t> integer_weights;
+    AlignedVector<float> float_weights;
     std::vector<float> factors;
   };
 
   void pack_dense_weights(const std::vector<float>& weights, float gain, Stage& stage) const;
+  // It also scales each channel of `source`, so that the weights are at most 1.
+  static void pack_depthwise_fractions(const std::vector<float>& weights, Stage& source, Stage& stage);
 
   FixedPointFormat format_;
   const RowKernels& kernels_;

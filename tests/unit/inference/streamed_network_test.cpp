@@ -107,7 +107,7 @@ class StreamedNetworkTest : public testing::Test {
       auto expected = tensors.back().values.begin();
       for (int y = 0; y < network.get_height(layers.size()); ++y) {
         for (const float value : network.get_output_row(layers.size(), y)) {
-          ASSERT_NEAR(value, *expected++, 0.02) << "row " << y << " with lane_count " << kernels->lane_count;
+          ASSERT_NEAR(value, *expected++, 0.03) << "row " << y << " with lane_count " << kernels->lane_count;
         }
       }
       EXPECT_EQ(expected, tensors.back().values.end());
@@ -130,6 +130,14 @@ TEST_F(StreamedNetworkTest, DetectorWithPoolingAndUpsamplingMatchesFloatingPoint
   add_convolution(64, 16, 1, 1, Activation::kNone);
   add_convolution(1, 16, 3, 1, Activation::kNone);
   expect_floating_point_result(76, 60, 5);
+}
+
+TEST_F(StreamedNetworkTest, DepthwiseLayerWithFewerChannelsThanLanesMatchesFloatingPoint) {
+  add_convolution(3, 16, 1, 1, Activation::kNone);
+  add_convolution(1, 16, 3, 1, Activation::kRelu);
+  add_convolution(16, 16, 1, 1, Activation::kNone);
+  expect_floating_point_result(38, 20, 3);
+  EXPECT_THROW(StreamedNetwork(PackedModel(layers, kFormat), 37, 20), std::invalid_argument);
 }
 
 TEST_F(StreamedNetworkTest, RecognizerWithStridesAndPreluMatchesFloatingPoint) {

@@ -101,12 +101,22 @@ TEST(MaskTest, ShouldersHaveAtMostSixCellsAcross) {
   EXPECT_TRUE(has_effect(mask, {128, 112, 32, 32}));
 }
 
-TEST(MaskTest, CoverDependsOnlyOnTheMeansOfTheScenesCells) {
-  const Mask mask{.shows_scene = true, .hidden_boxes = {{100, 40, 80, 100}}};
-  for (const Box& box : {Box{100, 60, 20, 60}, {120, 40, 40, 100}, {160, 60, 20, 60}, {106, 46, 14, 88}}) {
-    EXPECT_FALSE(has_effect(mask, box)) << box.left << ", " << box.top;
+TEST(MaskTest, CoverDependsOnlyOnTheMeansOfAtMostSixCellsAcross) {
+  // The small cover alone would have cells of 8 pixels, and the large one has 16.
+  const Mask mask{.shows_scene = true, .hidden_boxes = {{120, 60, 30, 30}, {96, 32, 96, 112}}};
+  for (int left = 96; left < 192; left += 16) {
+    EXPECT_FALSE(has_effect(mask, {left, 56, 16, 64})) << left;
   }
-  EXPECT_TRUE(has_effect(mask, {88, 60, 8, 60}));
+  EXPECT_TRUE(has_effect(mask, {128, 56, 32, 64}));
+  EXPECT_TRUE(has_effect(mask, {80, 60, 8, 60}));
+}
+
+TEST(MaskTest, HeldCoverOfALargeFaceBesideTheCreatorGetsNoFinerCells) {
+  const Mask mask{.shows_scene = true,
+                  .hidden_boxes = {{120, 0, 180, 180}},
+                  .shown_faces = {{.outline = {80, 60, 48, 60}}}};
+  // It lies in one cell of 16 pixels and in one of the scene's 40, and spans two of 8.
+  EXPECT_FALSE(has_effect(mask, {160, 80, 16, 16}));
 }
 
 TEST(MaskTest, StrangerInsideTheCreatorsEllipseStaysHidden) {
