@@ -19,8 +19,9 @@ def main() -> None:
     arguments = parser.parse_args()
     subprocess.run(["ffmpeg", "-nostdin", "-v", "error", "-y", "-loop", "1", "-framerate", "30",
                     "-i", arguments.photograph, "-f", "lavfi", "-i", "anoisesrc=color=pink:amplitude=0.1",
-                    "-t", str(arguments.seconds), "-vf", FILTERS, "-colorspace", "bt709", "-preset", "veryfast",
-                    "-bf", "0", "-g", "60", "-b:v", "2500k", "-ac", "2", arguments.clip], check=True)
+                    "-t", str(arguments.seconds), "-vf", FILTERS, "-colorspace", "bt709",
+                    "-preset", "veryfast", "-bf", "0", "-g", "60", "-b:v", "2500k", "-ac", "2",
+                    arguments.clip], check=True)
 
 
 if __name__ == "__main__":

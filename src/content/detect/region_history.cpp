@@ -186,9 +186,9 @@ bool RegionHistory::is_match_steady(StreamId stream, SequenceNumber sequence, Pi
                                     FaceVersion face_version, const ShownFace& shown) {
   const Pictures& pictures = get_pictures(stream);
   float max_similarity = shown.similarity;
-  float min_held_similarity = shown.similarity;
   float max_held_similarity = shown.similarity;
-  bool had_other_person = false;
+  std::optional<std::uint64_t> lower_age;  // Of the latest picture with a much lower similarity.
+  std::optional<std::uint64_t> stranger_age;
   for (std::uint64_t age = 1; age <= std::min(to_integer(sequence), kMatchPictureCount); ++age) {
     const auto entry = pictures.find(SequenceNumber{to_integer(sequence) - age});
     if (entry == pictures.end()) {
@@ -202,18 +202,24 @@ bool RegionHistory::is_match_steady(StreamId stream, SequenceNumber sequence, Pi
     const float similarity = earlier != nullptr ? earlier->similarity : 0;
     max_similarity = std::max(max_similarity, similarity);
     if (age <= kHeldPictureCount) {
-      min_held_similarity = std::min(min_held_similarity, similarity);
       max_held_similarity = std::max(max_held_similarity, similarity);
     }
-    had_other_person |= std::ranges::any_of(boxes->dissimilar_faces, [&](const Box& face) {
+    if (!lower_age && similarity < kMinSimilarityRatio * shown.similarity) {
+      lower_age = age;
+    }
+    const auto is_at_same_position = [&](const Box& face) {
       return face.width >= kMinDissimilarFaceWidth &&
              intersect_boxes(scale_box(face, boxes->size, size), shown.outline).get_area() > 0;
-    });
+    };
+    if (!stranger_age && std::ranges::any_of(boxes->dissimilar_faces, is_at_same_position)) {
+      stranger_age = age;
+    }
   }
   const bool is_falling = shown.similarity < kMinSimilarityRatio * max_similarity &&
                           shown.similarity < kMinRestingRatio * max_held_similarity;
-  const bool is_rising = min_held_similarity < kMinSimilarityRatio * shown.similarity;
-  return !is_falling && !(is_rising && had_other_person);
+  // After a cut or an occlusion, the similarity jumps. In a dissolve it rises during all of the time since.
+  const bool is_rising = stranger_age && lower_age && 2 * *lower_age <= *stranger_age;
+  return !is_falling && !is_rising;
 }
 
 bool RegionHistory::has_unknown_strangers(StreamId stream, SequenceNumber sequence) {

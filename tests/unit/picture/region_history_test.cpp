@@ -70,6 +70,11 @@ TEST_F(DissolveTest, TurnedHeadIsShownOnceItRestsOrTurnsBack) {
   EXPECT_TRUE(is_shown(0.8F));
 }
 
+TEST_F(DissolveTest, CreatorIsShownAtOnceAfterACutOrAnOcclusion) {
+  count_shown_pictures(0.1F, 5);
+  EXPECT_EQ(count_shown_pictures(0.6F, 40), 40);
+}
+
 TEST_F(DissolveTest, FirstMatchIsShownAfterADistantFaceOrAStrangerElsewhere) {
   EXPECT_FALSE(is_shown(0.1F, move_box(kFace, 400, 0)));
   const Box distant_face{500, 200, 40, 50};
