@@ -74,7 +74,7 @@ TEST_P(ConnectionPollingTest, DeliversMessagesOfEverySizeInOrder) {
 
 TEST_P(ConnectionPollingTest, WritesFullPacketsWithoutWaitingForTheIterationToEnd) {
   const auto ends = open_connection(relay_);
-  ends.first->connection->send(MessageType::kPing, {}, make_random_payload(120'000, 1));
+  ends.first->connection->send(MessageType::kPing, {}, make_random_payload(230'000, 1));
   EXPECT_TRUE(server_loop_.run_until([&] { return !ends.second->messages.empty(); }, 5s));
 }
 
