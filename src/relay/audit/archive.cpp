@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <stdexcept>
 
+#include "relay/audit/bucket_index.h"
 #include "relay/audit/evidence.h"
 
 namespace privacy_relay::audit {
@@ -264,6 +265,9 @@ std::vector<Interval> Archive::list_coverage() {
 
 void find_evidence(Database& archive, const Query& query, const std::function<void(Evidence)>& on_evidence) {
   const std::uint64_t first_time = query.first_unix_nanoseconds();
+  const auto is_intact = [&query](const Evidence& evidence) {
+    return check_evidence(evidence, nullptr, nullptr, query) != Integrity::kAltered;
+  };
   archive.execute(
       "SELECT chain_id, block_index, header, records FROM blocks WHERE first_time BETWEEN ? AND ? AND "
       "last_time >= ?",
@@ -272,12 +276,21 @@ void find_evidence(Database& archive, const Query& query, const std::function<vo
         Evidence evidence;
         Block& block = *evidence.mutable_block();
         block.set_header(row.get_bytes(2));
-        block.set_records(row.get_bytes(3));
+        std::string records = row.get_bytes(3);
+        if (std::optional<std::string> excerpt = query.accepts_excerpts() && query.has_creator_id()
+                                                     ? create_excerpt(records, query.creator_id())
+                                                     : std::nullopt) {
+          block.set_records(std::move(*excerpt));
+          evidence.set_is_excerpt(true);
+          evidence.set_is_excerpt(is_intact(evidence));
+        }
+        if (!evidence.is_excerpt()) {
+          block.set_records(std::move(records));
+        }
         const std::optional<Records> matches = find_matching_records(block.records(), query);
         // An edit may have removed the matching records, so a block that contradicts its header is returned
         // too.
-        if (!matches || matches->ByteSizeLong() > 0 ||
-            check_evidence(evidence, nullptr) == Integrity::kAltered) {
+        if (!matches || matches->ByteSizeLong() > 0 || (!evidence.is_excerpt() && !is_intact(evidence))) {
           link_to_seal(archive, row.get_integer(0), row.get_integer(1), evidence);
           on_evidence(std::move(evidence));
         }

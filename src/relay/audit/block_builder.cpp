@@ -14,6 +14,8 @@ using google::protobuf::io::CodedOutputStream;
 
 // A block must fit one HTTP request, and should stay below the size from which malloc() maps fresh pages.
 constexpr std::size_t kBatchBytes = std::size_t{120} << 10U;
+// An index would add over a tenth to a smaller block.
+constexpr std::size_t kMinIndexedBytes = kBatchBytes / 10;
 constexpr std::size_t kMaxBatchCount = 64;
 // Records.records: field 1, length-delimited.
 constexpr std::uint8_t kRecordTag = 0x0a;
@@ -58,6 +60,7 @@ void BlockBuilder::append_field(std::uint8_t tag, Record& record) {
   auto* field = reinterpret_cast<std::uint8_t*>(batch.records.data() + offset);
   *field = tag;
   record.SerializeWithCachedSizesToArray(CodedOutputStream::WriteVarint32ToArray(record_bytes, field + 1));
+  batch.fields.push_back({record.creator_id(), field_bytes});
   batch.record_count += tag == kRecordTag ? 1 : 0;
   batch.first_unix_nanoseconds = std::min(batch.first_unix_nanoseconds, time);
   batch.last_unix_nanoseconds = std::max(batch.last_unix_nanoseconds, time);
@@ -71,6 +74,8 @@ std::vector<BlockBuilder::FinishedBlock> BlockBuilder::take_blocks() {
   }
   std::vector<FinishedBlock> blocks;
   for (Batch& batch : batches) {
+    next_header_.set_bucket_index_hash(
+        batch.records.size() >= kMinIndexedBytes ? add_bucket_index(batch.records, batch.fields) : "");
     next_header_.set_records_hash(compute_sha256(batch.records));
     next_header_.set_first_unix_nanoseconds(batch.first_unix_nanoseconds);
     next_header_.set_last_unix_nanoseconds(batch.last_unix_nanoseconds);

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "foundation/base/metrics.h"
+#include "relay/audit/bucket_index.h"
 #include "relay/audit/sink.h"
 
 namespace privacy_relay::audit {
@@ -28,6 +29,7 @@ class BlockBuilder : public Sink {
  private:
   struct Batch {
     std::string records;  // A serialized Records message.
+    std::vector<RecordField> fields;
     std::size_t record_count = 0;
     std::uint64_t first_unix_nanoseconds = UINT64_MAX;
     std::uint64_t last_unix_nanoseconds = 0;

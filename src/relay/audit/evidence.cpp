@@ -2,11 +2,12 @@
 
 #include <fmt/format.h>
 #include <google/protobuf/wire_format_lite.h>
-#include <openssl/sha.h>
+#include <openssl/evp.h>
 
 #include "foundation/base/types.h"
 #include "foundation/security/hmac.h"
 #include "foundation/security/openssl_support.h"
+#include "relay/audit/bucket_index.h"
 
 namespace privacy_relay::audit {
 namespace {
@@ -18,7 +19,11 @@ constexpr std::uint64_t kNanosecondsPerSecond = 1'000'000'000;
 
 std::string compute_sha256(std::string_view bytes) {
   std::string hash(kHashBytes, '\0');
-  SHA256(to_bytes(bytes).data(), bytes.size(), reinterpret_cast<unsigned char*>(hash.data()));
+  // SHA256() would look the algorithm up for each call, which takes longer than hashing a header.
+  static const EVP_MD* const algorithm = EVP_MD_fetch(nullptr, "SHA256", nullptr);
+  check_openssl(EVP_Digest(bytes.data(), bytes.size(), reinterpret_cast<unsigned char*>(hash.data()), nullptr,
+                           algorithm, nullptr) == 1,
+                "compute a SHA-256");
   return hash;
 }
 
@@ -33,10 +38,13 @@ Seal SealKey::create_seal(std::string_view block_hash, std::uint64_t unix_second
   return seal;
 }
 
-Integrity check_evidence(const Evidence& evidence, const SealKey* key, const Records* records) {
+Integrity check_evidence(const Evidence& evidence, const SealKey* key, const Records* records,
+                         const Query& query) {
   BlockHeader header;
   if (!header.ParseFromString(evidence.block().header()) ||
-      header.records_hash() != compute_sha256(evidence.block().records())) {
+      !(evidence.is_excerpt()
+            ? query.has_creator_id() && verify_excerpt(evidence.block().records(), header, query.creator_id())
+            : header.records_hash() == compute_sha256(evidence.block().records()))) {
     return Integrity::kAltered;
   }
   std::string hash = compute_sha256(evidence.block().header());

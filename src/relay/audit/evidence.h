@@ -45,9 +45,9 @@ enum class Integrity : std::uint8_t {
 };
 
 // `key` may be null. A seal must be timely for `records`, which are from the block, or by default for all of
-// its.
+// its. An excerpt must be that of the creator of `query`.
 [[nodiscard]] Integrity check_evidence(const Evidence& evidence, const SealKey* key,
-                                       const Records* records = nullptr);
+                                       const Records* records = nullptr, const Query& query = {});
 
 [[nodiscard]] bool matches_query(const Record& record, const Query& query);
 // `bytes` is a serialized Records. Returns those that match, or nullopt if it is malformed.

@@ -68,6 +68,7 @@ void describe_verification(const Record& record, const std::string& verifier, Js
 Report::Report(Query query, std::optional<SealKey> key)
     : query_(std::move(query)), context_query_(query_), key_(std::move(key)) {
   const auto margin = static_cast<std::uint64_t>(kContextPeriod.count());
+  context_query_.set_accepts_excerpts(true);
   context_query_.set_first_unix_nanoseconds(std::max(query_.first_unix_nanoseconds(), margin) - margin);
   context_query_.set_last_unix_nanoseconds(std::min(query_.last_unix_nanoseconds(), INT64_MAX - margin) +
                                            margin);
@@ -76,7 +77,8 @@ Report::Report(Query query, std::optional<SealKey> key)
 void Report::add_evidence(const Evidence& evidence, const std::string& holder) {
   const std::optional<Records> matches = find_matching_records(evidence.block().records(), context_query_);
   const Records& records = matches ? *matches : Records::default_instance();
-  const Integrity integrity = check_evidence(evidence, key_ ? &*key_ : nullptr, matches ? &records : nullptr);
+  const Integrity integrity =
+      check_evidence(evidence, key_ ? &*key_ : nullptr, matches ? &records : nullptr, query_);
   BlockHeader header;
   const bool is_readable = header.ParseFromString(evidence.block().header()) && matches;
   if (!is_readable || integrity == Integrity::kAltered) {

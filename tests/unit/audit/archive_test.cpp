@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "relay/audit/block_builder.h"
+#include "relay/audit/bucket_index.h"
 #include "relay/audit/sources.h"
 #include "support/temporary_directory.h"
 
@@ -198,6 +199,91 @@ TEST_F(ArchiveTest, CoverageExcludesCrashesAndDeletedBlocks) {
   archive_->add_coverage(40, 50, kUnboundedTime);
   archive_->get_database().execute("DELETE FROM blocks");
   EXPECT_THAT(list_times(), testing::ElementsAre(testing::Gt(frame_time), kUnboundedTime));
+}
+
+// One sealed block with three frames and one event of each of 200 creators.
+class BucketIndexTest : public ArchiveTest {
+ protected:
+  static constexpr std::uint64_t kCreatorCount = 200;
+
+  BucketIndexTest() {
+    BlockBuilder builder(make_identity(1), Metrics());
+    for (std::uint64_t index = 0; index < 4 * kCreatorCount; ++index) {
+      Record record;
+      record.set_creator_id(index % kCreatorCount);
+      record.set_stream_id(1000 + index % kCreatorCount);
+      record.set_sequence(index / kCreatorCount);
+      record.set_worker_names("worker of creator " + std::to_string(record.creator_id()) + ".");
+      record.set_event(record.sequence() < 3 ? EVENT_NONE : EVENT_ENDED);
+      record.event() == EVENT_NONE ? builder.append_record(record) : builder.append_event(record);
+    }
+    block_ = builder.take_blocks().at(0).block;
+    archive_->add_block(block_);
+    seal_blocks(key_);
+  }
+
+  Report create_report(std::uint64_t creator_id) {
+    Query query;
+    query.set_creator_id(creator_id);
+    query.set_last_unix_nanoseconds(INT64_MAX);
+    return {query, key_};
+  }
+
+  Evidence find_only_evidence(const Query& query) {
+    std::vector<Evidence> items;
+    find_evidence(archive_->get_database(), query, [&](Evidence item) { items.push_back(std::move(item)); });
+    EXPECT_EQ(items.size(), 1);
+    return items.at(0);
+  }
+
+  Report::Summary summarize_evidence(std::uint64_t creator_id, const Evidence& evidence) {
+    Report report = create_report(creator_id);
+    report.add_evidence(evidence, "relay");
+    return report.summarize_frames();
+  }
+
+  Block block_;
+};
+
+TEST_F(BucketIndexTest, SmallExcerptProvesEveryRecordOfItsCreator) {
+  for (std::uint64_t creator_id = 0; creator_id < kCreatorCount; ++creator_id) {
+    const Evidence evidence = find_only_evidence(create_report(creator_id).get_context_query());
+    EXPECT_LT(evidence.block().records().size(), block_.records().size() / 8);
+    const Report::Summary summary = summarize_evidence(creator_id, evidence);
+    EXPECT_EQ(summary.frame_count, 3);
+    EXPECT_THAT(list_unconfirmed_reasons(summary, {}), testing::IsEmpty());
+  }
+}
+
+TEST_F(BucketIndexTest, EarlierReleaseGetsTheWholeBlock) {
+  Query query = create_report(5).get_context_query();
+  query.clear_accepts_excerpts();
+  const Evidence evidence = find_only_evidence(query);
+  EXPECT_EQ(evidence.block().records(), block_.records());
+  EXPECT_EQ(check_evidence(evidence, &key_), Integrity::kSealed);
+}
+
+TEST_F(BucketIndexTest, ChangedTruncatedOrForeignExcerptIsAltered) {
+  const Evidence evidence = find_only_evidence(create_report(5).get_context_query());
+  const std::string& excerpt = evidence.block().records();
+  std::vector<std::string> forgeries = {create_excerpt(block_.records(), 6).value(), ""};
+  for (std::size_t index = 0; index < excerpt.size(); index += 7) {
+    forgeries.push_back(excerpt.substr(0, index));
+    forgeries.emplace_back(excerpt)[index] ^= 1;
+  }
+  for (const std::string& forgery : forgeries) {
+    Evidence forged = evidence;
+    forged.mutable_block()->set_records(forgery);
+    EXPECT_THAT(summarize_evidence(5, forged).alterations, testing::SizeIs(1));
+  }
+}
+
+TEST_F(BucketIndexTest, EditInTheArchiveIsReportedForItsCreator) {
+  std::string records = block_.records();
+  records[records.find("creator 5.")] = 'C';
+  archive_->get_database().execute("UPDATE blocks SET records = ?", {records});
+  const Evidence evidence = find_only_evidence(create_report(5).get_context_query());
+  EXPECT_THAT(summarize_evidence(5, evidence).alterations, testing::SizeIs(1));
 }
 
 }  // namespace
