@@ -44,7 +44,7 @@ paths:
                   required: [targets, labels]
                   properties:
                     targets: {type: array, items: {type: string}}
-                    labels: {type: object, required: [role], properties: {role: {type: string}}}
+                    labels: {type: object, required: [role], properties: {role: {type: string}, cell: {type: string}}}
   /v1/overview:
     parameters:
       - {$ref: '#/components/parameters/cell'}

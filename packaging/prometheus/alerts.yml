@@ -1,12 +1,12 @@
-# For one cluster, scraped as the job "privacy-relay". docs/guides/runbook.md has a section for each alert.
+# For one deployment, scraped as the job "privacy-relay". docs/guides/runbook.md has a section for each alert.
 groups:
   - name: privacy-relay-scaling
     rules:
       # The share of the admission limit that streams take. New streams are refused at 1.
       - record: privacy_relay:pool_load:ratio
         expr: |
-          max by (namespace) (privacy_relay_admitted_load)
-            / (max by (namespace) (privacy_relay_admitted_load + privacy_relay_remaining_capacity) > 0)
+          max by (namespace, cell) (privacy_relay_admitted_load)
+            / (max by (namespace, cell) (privacy_relay_admitted_load + privacy_relay_remaining_capacity) > 0)
 
   - name: privacy-relay-frames
     rules:
@@ -49,7 +49,7 @@ groups:
         annotations: {summary: "{{ $labels.instance }} does not answer"}
       # Service discovery drops a relay or worker that has disconnected, so NodeDown does not cover it.
       - alert: NodeMissing
-        expr: max(privacy_relay_missing_nodes) > 0
+        expr: max by (cell) (privacy_relay_missing_nodes) > 0
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} relays or workers have left without a drain"}
@@ -58,12 +58,14 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} drops events, because their receiver is too slow"}
       - alert: NoAdmissionLeader
-        expr: absent(privacy_relay_is_leader == 1)
+        expr: |
+          absent(privacy_relay_is_leader == 1)
+            or (max by (cell) (up{job="privacy-relay",cell!=""}) unless max by (cell) (privacy_relay_is_leader == 1))
         for: 30s
         labels: {severity: page}
         annotations: {summary: "No controller leads, so no stream can start"}
       - alert: ManyWorkersQuarantined
-        expr: max(privacy_relay_pool_quarantined_workers / privacy_relay_pool_workers) > 0.05
+        expr: max by (cell) (privacy_relay_pool_quarantined_workers / privacy_relay_pool_workers) > 0.05
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "{{ $value | humanizePercentage }} of the workers are in quarantine"}
@@ -98,12 +100,14 @@ groups:
   - name: privacy-relay-store
     rules:
       - alert: StoreUnavailable
-        expr: absent(privacy_relay_store_is_leader == 1)
+        expr: |
+          absent(privacy_relay_store_is_leader == 1)
+            or (max by (cell) (up{job="privacy-relay",cell!=""}) unless max by (cell) (privacy_relay_store_is_leader == 1))
         for: 30s
         labels: {severity: page}
         annotations: {summary: "The store has no leader, so face writes and new streams fail"}
       - alert: StoreRefusesWrites
-        expr: max(privacy_relay_store_is_writable) == 0
+        expr: max by (cell) (privacy_relay_store_is_writable) == 0
         for: 30s
         labels: {severity: page}
         annotations: {summary: "No controller can write to the store; `privacy-relay status` names the cause"}

@@ -13,7 +13,7 @@ scrape_configs:
       ca_file: ca.crt
       # Every node certificate has this name, so relays and workers need no certificate of their own.
       server_name: localhost
-    # One entry for each controller's http_address. A node that several list is scraped once.
+    # One entry for each controller's http_address, in every cell. A node that several list is scraped once.
     http_sd_configs:
       - {url: "https://127.0.0.1:7110/v1/scrape-targets", refresh_interval: 15s, tls_config: *tls_config}
       - {url: "https://127.0.0.1:7111/v1/scrape-targets", refresh_interval: 15s, tls_config: *tls_config}

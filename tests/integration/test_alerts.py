@@ -92,6 +92,8 @@ def test_alerts_follow_faults_of_a_real_cluster(cluster, tmp_path):
 @pytest.mark.parametrize("alert, series, healthy_values, faulty_values", [
     ("RelaySelfTestFailed", ["canary_self_test_failures_total"], ["2x40"], ["2+1x40"]),
     ("EventsDropped", ["events_dropped_total"], ["2x40"], ["2+1x40"]),
+    ("StoreRefusesWrites", ['store_is_writable{cell="0"}', 'store_is_writable{cell="1"}'], ["1x40", "1x40"],
+     ["1x40", "0x40"]),
     ("RelayEjected", ["relay_ejected"], ["0x40"], ["1x40"]),
     ("RegistryWaits", ["registry_waits"], ["0x40"], ["1x40"]),
     ("StreamsShed", ["shed_streams"], ["0x40"], ["3x40"]),
@@ -126,3 +128,16 @@ def test_remaining_alerts_on_synthetic_series(alert, series, healthy_values, fau
 def test_runbook_has_a_section_for_each_alert():
     runbook = (SOURCE_DIRECTORY / "docs/guides/runbook.md").read_text()
     assert [name for name in re.findall(r"alert: (\w+)", RULES) if f"## {name}\n" not in runbook] == []
+
+
+def test_one_cell_without_a_leader_raises_the_alert(tmp_path):
+    series = {'up{job="privacy-relay",cell="0"}': "1x9", 'up{job="privacy-relay",cell="1"}': "0x9",
+              'privacy_relay_is_leader{cell="0"}': "1x9"}
+    (tmp_path / "test.json").write_text(json.dumps({
+        "rule_files": [str(PACKAGED_DIRECTORY / "alerts.yml")],
+        "tests": [{"interval": "15s",
+                   "input_series": [{"series": name, "values": values} for name, values in series.items()],
+                   "promql_expr_test": [{"expr": 'count by (cell) (ALERTS{alertname="NoAdmissionLeader"})',
+                                         "eval_time": "2m",
+                                         "exp_samples": [{"labels": '{cell="1"}', "value": 1}]}]}]}))
+    subprocess.run(["promtool", "test", "rules", tmp_path / "test.json"], check=True)

@@ -10,6 +10,7 @@ import tomllib
 
 import pytest
 
+from cell_support import list_cell_nodes
 from cluster import BINARY, SOURCE_DIRECTORY, start_child, wait_until
 from controller_support import get_worker_states
 from video_support import IMAGE_DIRECTORY, MEDIAMTX, YUNET_DIRECTORY, requires_model
@@ -91,7 +92,8 @@ def test_command_lines_of_the_units_run_the_main_job(root, start_cluster):
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="mounts need root")
 def test_one_command_of_the_manual_adds_a_worker(root, start_cluster, tmp_path):
-    cluster = start_cluster(binary=root / "usr/bin/privacy-relay")
+    cluster = start_cluster(binary=root / "usr/bin/privacy-relay", up_arguments=["--cells", 2])
+    controller = list_cell_nodes(cluster, 1, "controller")[0]
     manual = (root / "usr/share/doc/privacy-relay/guides/deployment.md").read_text()
     commands = re.findall(r"```sh\n(.*?)```", manual[manual.index("## Adding a worker"):], re.DOTALL)[:2]
     for directory in "etc", "usr", "lib":
@@ -100,11 +102,13 @@ def test_one_command_of_the_manual_adds_a_worker(root, start_cluster, tmp_path):
     cluster.processes.append(process := start_child(
         ["unshare", "--pid", "--mount-proc", "--kill-child", "bash",
          SOURCE_DIRECTORY / "tests/integration/worker_host.sh"], cwd=tmp_path, stdout=subprocess.PIPE,
-        text=True, env={**os.environ, "PRIVACY_RELAY_CONFIG": cluster.config_path}))
+        text=True,
+        env={**os.environ, "PRIVACY_RELAY_CONFIG": cluster.config_path, "PRIVACY_RELAY_CELL": "1"}))
     assert any("has joined the failure domain rack-2" in line for line in process.stdout)
-    wait_until(lambda: get_worker_states(cluster.controllers[0]).get("host-worker-0") == "healthy")
-    groups = cluster.controllers[0].send_request("GET", "/v1/scrape-targets").json()
-    assert [group["labels"]["role"] for group in groups if "127.0.0.1:7601" in group["targets"]] == ["worker"]
+    wait_until(lambda: get_worker_states(controller).get("host-worker-0") == "healthy")
+    groups = controller.send_request("GET", "/v1/scrape-targets").json()
+    [labels] = [group["labels"] for group in groups if "127.0.0.1:7601" in group["targets"]]
+    assert labels == {"role": "worker", "cell": "1"}
 
 
 def test_program_built_against_the_client_library_receives_frames(root, start_cluster, tmp_path):

@@ -15,7 +15,7 @@ systemctl() {
   [[ $1 == restart ]] || return 0
   sed --quiet -e "s|%i|${2#*@}|g; s|%H|host|; s|=/usr/bin/|=|" -e 's|^EnvironmentFile=|. |p; s|^ExecStart=|exec |p' \
     "lib/systemd/system/${2%@*}@.service" >unit.sh
-  PRIVACY_RELAY_CONFIG=/etc/privacy-relay/privacy-relay.toml bash unit.sh &>unit.log &
+  env -u PRIVACY_RELAY_CELL PRIVACY_RELAY_CONFIG=/etc/privacy-relay/privacy-relay.toml bash unit.sh &>unit.log &
 }
 export -f systemctl
 

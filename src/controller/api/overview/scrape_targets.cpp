@@ -28,6 +28,10 @@ nlohmann::ordered_json list_targets(const Controller& controller, const Config& 
   for (auto& [role, addresses] : addresses_by_role) {
     addresses.erase("");  // A third-party worker may have no HTTP server.
     groups.push_back({{"targets", addresses}, {"labels", {{"role", role}}}});
+    // Enrollers serve every cell.
+    if (role != "enroller") {
+      groups.back()["labels"]["cell"] = std::to_string(to_integer(config.cell));
+    }
   }
   return groups;
 }
