@@ -9,11 +9,15 @@ import argparse
 import contextlib
 import itertools
 import json
+import math
 import os
+import statistics
 import subprocess
 import tempfile
+import threading
 import time
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -24,8 +28,11 @@ STORM_START_SECONDS = 5
 SAMPLE_SECONDS = 0.1
 OUTAGE_SECONDS = 2
 CONTROLLER_COUNT = 3
-# It has no stream, so its override blanks no frame.
-IDLE_CREATOR = 10**12
+# These have no stream, so their overrides blank no frame.
+FIRST_IDLE_CREATOR = 10**12
+OVERRIDE_PAUSE_SECONDS = 0.4
+# A generator on other hosts would take no CPU time from the cluster.
+LOAD_NICENESS = 5
 
 
 def format_event(start: float, duration: float, target: str, keys: str) -> str:
@@ -81,12 +88,22 @@ def read_thread_seconds(pids: list[int]) -> Counter[tuple[int, bool]]:
     return Counter(seconds)
 
 
-def time_force_black(binary: Path, directory: Path) -> float:
-    start_time = time.monotonic()
+def time_overrides(binary: Path, directory: Path, is_done: threading.Event) -> list[tuple[float, float]]:
+    """Run force-black repeatedly, and return the Unix time and the duration of each command."""
     config_path = directory / "0/privacy-relay.toml"
-    subprocess.run([binary, "admin", "force-black", str(IDLE_CREATOR), "--config", config_path],
-                   check=False, stdout=subprocess.DEVNULL)
-    return time.monotonic() - start_time
+    durations = []
+    for creator in itertools.count(FIRST_IDLE_CREATOR):
+        start_time = time.time()
+        subprocess.run([binary, "admin", "force-black", str(creator), "--config", config_path],
+                       check=False, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+        durations.append((start_time, time.time() - start_time))
+        if is_done.wait(OVERRIDE_PAUSE_SECONDS):
+            break
+    return durations
+
+
+def read_idle_seconds() -> float:
+    return int(Path("/proc/stat").read_text().split()[4]) / os.sysconf("SC_CLK_TCK")
 
 
 def run_hosts(options: argparse.Namespace, directory: Path) -> dict[str, Any]:
@@ -106,11 +123,15 @@ def run_hosts(options: argparse.Namespace, directory: Path) -> dict[str, Any]:
     reports = [directory / f"{index}.json" for index in range(host_count)]
     progress_path = directory / "progress.log"
     samples = []
-    force_black_seconds = None
+    overrides = None
+    is_done = threading.Event()
     with contextlib.ExitStack() as stack:
+        executor = stack.enter_context(ThreadPoolExecutor())
+        stack.callback(is_done.set)
         progress_file = stack.enter_context(progress_path.open("w"))
         processes = [stack.enter_context(run_on_cores(
-            cores, [*command, "--host-index", index, "--directory", directory / str(index),
+            cores, ["nice", f"-{LOAD_NICENESS if index > 0 else 0}", *command,
+                    "--host-index", index, "--directory", directory / str(index),
                     "--report", report, *(["--quiet"] if index > 0 else [])],
             stdout=subprocess.DEVNULL, stderr=progress_file)) for index, report in enumerate(reports)]
         pids: list[int] = []
@@ -119,10 +140,9 @@ def run_hosts(options: argparse.Namespace, directory: Path) -> dict[str, Any]:
                 pids = find_children(processes[0].pid, "controller")
                 for pid, core in zip(pids, controller_cores):
                     move_to_cores(pid, [core])
-            samples.append((time.time(), read_thread_seconds(pids)))
-            is_storm_running = f" {STORM_START_SECONDS + 3} s of" in progress_path.read_text()
-            if force_black_seconds is None and is_storm_running:
-                force_black_seconds = time_force_black(options.binary, directory)
+            samples.append((time.time(), read_thread_seconds(pids), read_idle_seconds()))
+            if overrides is None and " 2 s of" in progress_path.read_text():
+                overrides = executor.submit(time_overrides, options.binary, directory, is_done)
             time.sleep(SAMPLE_SECONDS)
     report_path = directory / "report.json"
     subprocess.run([options.binary, "bench", scenario_path, "--report", report_path, "--merge", *reports],
@@ -131,9 +151,15 @@ def run_hosts(options: argparse.Namespace, directory: Path) -> dict[str, Any]:
     if "timeline" not in report:
         raise SystemExit(progress_path.read_text())
     start_time = report["start_unix_time"] + STORM_START_SECONDS
-    first, last = (next(seconds for sample_time, seconds in samples if sample_time >= boundary)
-                   for boundary in (start_time, start_time + options.seconds + 1))
-    report["storm"] = {"thread_seconds": last - first, "force_black_seconds": force_black_seconds or 0}
+    first, last = (next(sample for sample in samples if sample[0] >= boundary)
+                   for boundary in (start_time + 1, start_time + options.seconds))
+    durations = overrides.result() if overrides else []
+    report["storm"] = {
+        "thread_seconds": last[1] - first[1],
+        "idle_cores": (last[2] - first[2]) / (last[0] - first[0]),
+        "force_black_before": [seconds for moment, seconds in durations if moment < start_time - 0.1],
+        "force_black_during": [seconds for moment, seconds in durations
+                               if 0 < moment - start_time < options.seconds]}
     return report
 
 
@@ -148,7 +174,7 @@ def summarize_storm(options: argparse.Namespace, report: dict[str, Any]) -> dict
         return int(last - first)
 
     thread_seconds = report["storm"]["thread_seconds"]
-    sampled_count = max(count_starts(0, options.seconds + 1), 1)
+    sampled_count = max(count_starts(1, options.seconds), 1)
     counters = report["roles"]["controller"]["counters"]
     requests = sum(count for name, count in counters.items()
                    if name.startswith("placement_requests_total")
@@ -165,7 +191,9 @@ def summarize_storm(options: argparse.Namespace, report: dict[str, Any]) -> dict
         "leader_loop_us": 1e6 * max(seconds for (_, is_main), seconds in thread_seconds.items() if is_main)
         / sampled_count,
         "late_lease_requests": counters.get("late_lease_requests_total", 0),
-        "force_black_ms": 1e3 * report["storm"]["force_black_seconds"]}
+        "idle_cores": report["storm"]["idle_cores"],
+        **{f"{name}_ms": 1e3 * statistics.median(report["storm"][name] or [math.nan])
+           for name in ("force_black_before", "force_black_during")}}
 
 
 def summarize_restart(report: dict[str, Any]) -> dict[str, float]:
@@ -202,7 +230,8 @@ def main() -> None:
         directory.mkdir(exist_ok=True)
         report = run_hosts(options, directory)
     results = summarize_restart(report) if options.fault == "restart" else summarize_storm(options, report)
-    results.update({name: report[name] for name in ("p99_write_ms", "blank_ppm", "p99_generator_lag_ms")})
+    results.update({name: report[name]
+                    for name in ("p50_write_ms", "p99_write_ms", "blank_ppm", "p99_generator_lag_ms")})
     results.update({f"{role}_cores": report["roles"][role]["cpu_cores"] for role in ("relay", "generator")})
     print(" ".join(f"{name}={value:.{0 if value >= 100 else 2}f}" for name, value in results.items()),
           report["blank_by_cause"], report["client_errors"], report["failures"])
