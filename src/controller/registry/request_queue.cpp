@@ -185,9 +185,10 @@ std::optional<FaceResult> RequestQueue::advance_request(Request& request, Batch&
     }
   }
   // A storm has hundreds of these waiting in each step.
-  const bool awaits_only_cache =
-      is_load(request.kind) || (request.kind == Kind::kStreamWrite && is_append_in_flight_ &&
-                                request.barrier_id == 0 && !request.forward_time);
+  const bool awaits_commit =
+      request.forward_time ? now < *request.forward_time + kForwardTimeout : is_append_in_flight_;
+  const bool awaits_only_cache = is_load(request.kind) || (request.kind == Kind::kStreamWrite &&
+                                                           request.barrier_id == 0 && awaits_commit);
   const std::uint64_t change_count = awaits_only_cache ? cache_.get_change_count() : 0;
   if (std::exchange(request.cache_change_count, change_count) == change_count && awaits_only_cache) {
     return std::nullopt;
