@@ -30,7 +30,8 @@ Connector::Connector(LoopCore& core, const std::string& address, Callback callba
 void Connector::start_attempt() {
   while (next_index_ < addresses_.size()) {
     try {
-      Attempt& attempt = attempts_.emplace_back(start_connecting(addresses_[next_index_++]));
+      Attempt& attempt =
+          attempts_.emplace_back(start_connecting(addresses_[next_index_++], core_.source_address));
       // A watcher must not be destroyed while it runs, so the timer collects the result in the same
       // iteration.
       attempt.watcher.emplace(core_.poller, attempt.socket.get(), EV_WRITE, [this, &attempt] {

@@ -78,6 +78,7 @@ class LoopCore {
   CoalescingPolicy coalescing;
   Duration max_input_delay{};
   bool is_running_tasks = true;
+  std::optional<SocketAddress> source_address;  // Of outgoing connections.
   prometheus::Counter& accept_failures;
 
  private:

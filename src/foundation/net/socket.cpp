@@ -109,8 +109,14 @@ FileDescriptor create_listening_socket(const std::string& address) {
   return socket;
 }
 
-FileDescriptor start_connecting(const SocketAddress& address) {
+FileDescriptor start_connecting(const SocketAddress& address, const std::optional<SocketAddress>& source) {
   FileDescriptor socket = create_socket(address);
+  if (source) {
+    set_option(socket, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
+    if (bind(socket.get(), &source->generic, sizeof(*source)) != 0) {
+      throw std::system_error(errno, std::generic_category(), "cannot bind the source address");
+    }
+  }
   // The ClientHello then acknowledges the SYN, and the Finished message the server's flight.
   set_option(socket, IPPROTO_TCP, TCP_QUICKACK, 0);
   if (connect(socket.get(), &address.generic, sizeof(address)) != 0 && errno != EINPROGRESS) {

@@ -32,7 +32,8 @@ union SocketAddress {
 
 // Both throw std::runtime_error. Accepted sockets inherit the options of the listening socket.
 [[nodiscard]] FileDescriptor create_listening_socket(const std::string& address);
-[[nodiscard]] FileDescriptor start_connecting(const SocketAddress& address);
+[[nodiscard]] FileDescriptor start_connecting(const SocketAddress& address,
+                                              const std::optional<SocketAddress>& source = std::nullopt);
 
 struct ReceiveResult {
   ssize_t size = 0;  // As recv() returns it; errno is set if it is negative.

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "client/api/face_client.h"
+#include "foundation/net/loop_core.h"
 
 namespace privacy_relay::bench {
 namespace {
@@ -106,6 +107,10 @@ LoadStatistics LoadThread::run_load(const RunContext& context, const LoadPlan& p
   const Config& config = context.cluster.get_plan().config;
   if (context.options.is_distributed()) {
     loop_.set_coalescing_interval(kLoadCoalescingInterval);
+  }
+  // Hosts on loopback addresses would otherwise share the ephemeral ports of 127.0.0.1, too few for a storm.
+  if (options.host.starts_with("127.")) {
+    loop_.get_core().source_address = parse_numeric_address({options.host, 0});
   }
   HttpFaceApi faces(loop_, config, context.tokens);
   const Load load(loop_, context.scenario, plan, std::move(options), faces);
