@@ -107,3 +107,14 @@ A third of the writes began with a conflict, because the client did not know the
 be current. A client that retries anyway now asks for `stale_conflict`. On 64 hosts, p50 and p99 were 36 and 141 ms before this and the fewer messages, and 34 and
 106 ms after: one run each, both with a relay kill, and with other changes in between. **That misses the 100 ms target.** What is left to try is one hop of eight:
 a relay could report a new version to every controller when the first one pushes it.
+
+## Times on a real cluster
+
+Three runs on one shared 32-core virtual machine, with default settings: four relays of two event loops, and three streams of 10 frames/s. All
+controllers and store members were killed for 60 s, and one stream's primary relay after 30 s. No stream lost a frame.
+
+| | Seconds |
+| --- | --- |
+| `admin force-black` during the outage | 0.46 / 0.45 / 0.46 |
+| From the start of the controllers and the store until a deletion for the killed relay's creator is acknowledged | 4.08 / 4.08 / 4.13 |
+| The same deletion right after a relay is killed, with running controllers | 3.22 / 3.22 / 3.16 |

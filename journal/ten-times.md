@@ -76,3 +76,22 @@ None of these is built.
    capacity for each leader.
 4. **Shard the registry by creator.** 10 million faces of 512 bytes are 5.1 GB before overhead and history, against
    etcd's 8 GiB. The keys already carry a shard number (`registry/0/`).
+
+## The figures of release 0.3.0
+
+```sh
+privacy-relay-simulate scenarios/scale/ten_times.toml --share-controller-connections   # 26 minutes and 19 GiB
+```
+
+The scenario has ten times the target's nodes, face writes and admissions per second, with 10% of the workers failing and one
+relay killed. It has only 10,000 short streams, so it omits what grows with the running streams. One run each:
+
+| | `--scale 0.1` | Unscaled |
+| --- | --- | --- |
+| Relays, workers | 200, 3,000 | 2,000, 30,000 |
+| Busiest controller in the cost model, cores | 0.05 | 0.51 |
+| Most worker connections of a relay | 41 | 41 |
+| Quarantine, ms | 554 | 714 |
+
+**The controller's figure is a lower bound.** With the target's 40,000 streams, a real controller on the hosts of [scale.md](../docs/results/scale.md)
+uses about six times the left figure. The run shows that the cost grows linearly, not that one such core carries ten times the target.
