@@ -426,20 +426,35 @@ bool RandomizedRun::is_filled_by_steady_streams() {
   const double quorum_size = scenario_.verifier == VerifierKind::kWitness ? 2 : 1;
   const double dispatch_count =
       cluster_.get_config().transforms.front() == kOpaqueV1Path ? quorum_size + 1 : quorum_size;
+  // With witness, a relay that has a stream also sends a canary for its held frames every 20 ms.
+  const double hold_canary_rate =
+      (quorum_size - 1) * 50 * std::min<double>(scenario_.relay_count, std::ssize(steady_creators_));
   const double canary_rate =
-      scenario_.relay_count * scenario_.worker_count / to_seconds(kHealthyCanaryPeriod);
+      scenario_.relay_count * scenario_.worker_count / to_seconds(kHealthyCanaryPeriod) + hold_canary_rate;
   const double capacity = quorum_size * get_pool_capacity(scenario_, cluster_.get_layout()) - canary_rate;
   return status.binding_limit == "workers" && status.capacity > 0.9 * capacity &&
          std::abs(status.admitted_load - dispatch_count * get_steady_frames_per_second()) < 1;
 }
 
+bool RandomizedRun::admit_small_stream() {
+  SimulatedCreator& creator = surge_creators_.front();
+  creator.get_environment().group.frames_per_second = 5;
+  creator.set_publishing(true);
+  const bool is_live =
+      wait_until([&] { return creator.is_live(); }, kSettlingTime,
+                 [&] { return "a small stream is not admitted: " + cluster_.format_state(); });
+  creator.set_publishing(false);
+  return is_live;
+}
+
 bool RandomizedRun::wait_until_ready() {
+  const auto format_failure = [this] {
+    return fmt::format("the cluster is not ready: {}; {} creators publish {:.0f} frames/s",
+                       cluster_.format_state(), steady_creators_.size(), get_steady_frames_per_second());
+  };
   return wait_until([this] { return cluster_.is_ready() || is_filled_by_steady_streams(); }, kRecoveryTimeout,
-                    [this] {
-                      return fmt::format("the cluster is not ready: {}; {} creators publish {:.0f} frames/s",
-                                         cluster_.format_state(), steady_creators_.size(),
-                                         get_steady_frames_per_second());
-                    });
+                    format_failure) &&
+         (cluster_.is_ready() || admit_small_stream());
 }
 
 void RandomizedRun::check_fault_masking() {

@@ -83,6 +83,8 @@ class RandomizedRun {
   [[nodiscard]] bool must_wait_for_predecessor(SimulatedCreator& creator);
   void drain_relay(std::uint32_t index);
   [[nodiscard]] bool is_filled_by_steady_streams();
+  // Shows that admission works although no stream of the usual size fits.
+  bool admit_small_stream();
   bool wait_until_ready();
   void wait_until_settled();
   bool wait_until_idle();

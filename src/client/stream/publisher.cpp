@@ -281,6 +281,13 @@ class Publisher::Session : private PublisherLink::Delegate, private StreamMover:
       request_admission(mover_.get_remaining_outage(now));
     } else if (error.has_end_sequence() && end_.confirms_end(error.end_sequence())) {
       stop(std::nullopt);  // A relay has emitted every frame, and its confirmation was lost or is late.
+    } else if (error.code() == wire::UNKNOWN_STREAM &&
+               frames_.get_first_sequence() < frames_.get_next_sequence()) {
+      wire::Error failure = error;
+      failure.set_description(fmt::format("{}; no relay has acknowledged frames {} to {}",
+                                          error.description(), to_integer(frames_.get_first_sequence()),
+                                          to_integer(frames_.get_next_sequence()) - 1));
+      stop(failure);
     } else {
       stop(error);
     }

@@ -48,7 +48,9 @@ bool PoolAdmission::update_median_share() {
     if (relay.node != nullptr && relay.node->is_live && relay.node->load.pool_share() > 0 &&
         relay.node->get_worker_pool() == name_) {
       shares.push_back(relay.node->load.pool_share());
-      shed_rate += (1 - shares.back()) * relay.primary_load.frames_per_second;
+      // Its cutoff may be above all of its own streams.
+      const bool is_shedding = relay.node->load.shed_stream_count() > 0;
+      shed_rate += is_shedding ? (1 - shares.back()) * relay.primary_load.frames_per_second : 0;
     }
   }
   std::ranges::sort(shares);

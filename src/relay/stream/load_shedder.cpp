@@ -85,6 +85,7 @@ void LoadShedder::start_shedding(double demand) {
   is_shedding_ = true;
   demand_ = demand;
   backlog_ = {};
+  unshed_sample_count_ = 0;
 }
 
 void LoadShedder::record_capacity(double capacity, bool is_exact) {
@@ -100,7 +101,7 @@ void LoadShedder::record_capacity(double capacity, bool is_exact) {
 }
 
 void LoadShedder::record_peer_share(double share, double mean_share) {
-  if (!is_shedding_ && share > 0 && get_pressure() > mean_share) {
+  if (!is_shedding_ && share > 0 && share < 1 && get_pressure() > mean_share) {
     start_shedding(capacity_ / share);
   }
 }

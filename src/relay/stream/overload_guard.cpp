@@ -37,6 +37,10 @@ bool OverloadGuard::sweep(TimePoint now) {
                            loop_cutoff_.kept_share, frames};
   LoadShedder::Sample pool{elapsed, pool_load.get_utilization(), pool_load.get_mean_wait(),
                            pool_cutoff_.kept_share, frames};
+  // If no relay sheds a stream, the utilization is that of the whole load, whatever this relay's cutoff is.
+  if (rates_.shed_count == 0 && has_median(now) && mean_pool_share_ == 1) {
+    pool.kept_share = 1;
+  }
   pool.usable_fraction = pool_load.usable_fraction;
   pool.queue_count = pool_load.dispatch_count;
   pool.is_coordinated = is_following_median_;
@@ -75,6 +79,7 @@ void OverloadGuard::apply_announcement(const wire::LeaderAnnouncement& announcem
     cluster_percentiles_ = LoadPercentiles({stream_ids.begin(), stream_ids.end()});
   }
   announcement_time_ = context_.runtime.now();
+  mean_pool_share_ = announcement.mean_pool_share();
   if (std::exchange(median_pool_share_, announcement.median_pool_share()) == 0) {
     shortage_start_time_ = announcement_time_;
   }
@@ -84,11 +89,14 @@ void OverloadGuard::apply_announcement(const wire::LeaderAnnouncement& announcem
   shed_streams();
 }
 
+bool OverloadGuard::has_median(TimePoint now) const {
+  return median_pool_share_ > 0 && now < announcement_time_ + kSettlingDuration;
+}
+
 // A relay that disagrees by more than the error reaches other workers than the rest. `step` is one stream.
 bool OverloadGuard::should_follow_median(double step) const {
   const double difference = pool_.get_share() - median_pool_share_;
-  return pool_.is_shedding() && median_pool_share_ > 0 &&
-         context_.runtime.now() < announcement_time_ + kSettlingDuration &&
+  return pool_.is_shedding() && has_median(context_.runtime.now()) &&
          difference > -LoadShedder::kDemandError * median_pool_share_ &&
          difference < LoadShedder::kDemandError + step;
 }

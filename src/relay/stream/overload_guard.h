@@ -29,6 +29,7 @@ class OverloadGuard {
   };
 
   [[nodiscard]] bool is_shedding() const { return loop_.is_shedding() || pool_.is_shedding(); }
+  [[nodiscard]] bool has_median(TimePoint now) const;
   [[nodiscard]] bool should_follow_median(double step) const;
   void shed_streams();
 
@@ -38,6 +39,7 @@ class OverloadGuard {
   LoadShedder pool_;                     // Its share is of the cluster's load.
   LoadPercentiles cluster_percentiles_;  // They stay valid without a leader, because nothing is admitted.
   double median_pool_share_ = 0;         // Of the relays that shed. 0 if none does.
+  double mean_pool_share_ = 1;
   TimePoint announcement_time_;
   TimePoint shortage_start_time_;   // Of the first announcement with a median.
   double proposed_pool_share_ = 0;  // See wire::RelayLoad.

@@ -118,6 +118,12 @@ TEST_F(LoadShedderTest, FollowsAPeerOnlyIfTheShedLoadWouldNotFit) {
   EXPECT_LT(shedder.get_share(), 0.6);
 }
 
+TEST_F(LoadShedderTest, PeerThatKeepsEverythingStartsNoShedding) {
+  run_queue(1 / 0.95, 2s);
+  shedder.record_peer_share(1, /*mean_share=*/0.9);
+  EXPECT_FALSE(shedder.is_shedding());
+}
+
 TEST_F(LoadShedderTest, FollowsAPeerAtOnceAfterACountedLoss) {
   run_queue(1 / 0.85, 2s);
   shedder.record_peer_share(0.9, /*mean_share=*/1);
