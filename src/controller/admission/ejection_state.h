@@ -34,6 +34,8 @@ class EjectionState {
 
   [[nodiscard]] bool has_had_no_worker_since(TimePoint time) const { return worker_loss_time_ <= time; }
   [[nodiscard]] bool is_gray() const { return is_gray_; }
+  // A relay that is gray only under load looks healthy while it is ejected, and each relapse costs frames.
+  [[nodiscard]] bool may_relapse() const { return healthy_duration_ < std::min(5 * backoff_, kMaxBackoff); }
   [[nodiscard]] bool is_ejected() const { return is_ejected_; }
 
  private:

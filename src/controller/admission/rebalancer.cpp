@@ -31,7 +31,7 @@ bool is_in_zone(const AdmittedStream& stream, const RelayAllocation& relay) {
 
 bool Rebalancer::Candidate::can_accept_move() const {
   return relay->has_idle_time() && relay->is_stable() && !relay->lacks_workers() &&
-         move_count < kMaxMoveCountPerRelay;
+         !relay->ejection.may_relapse() && move_count < kMaxMoveCountPerRelay;
 }
 
 bool Rebalancer::Candidate::has_capacity(const AdmittedStream& stream) const {

@@ -93,8 +93,7 @@ void LoadShedder::record_capacity(double capacity, bool is_exact) {
     return;  // Shedding saves no frame.
   }
   capacity_ = capacity;
-  const bool has_loss = capacity_ < (1 - kDemandError / 2) * mean_capacity_;
-  if (!is_shedding_ && has_loss && demand_ > capacity_ &&
+  if (!is_shedding_ && has_loss() && demand_ > capacity_ &&
       get_pressure() > 1 + (is_exact ? kDemandError / 4 : kDemandError)) {
     start_shedding(demand_ * (1 + kDemandError / 2));
   }
@@ -107,7 +106,8 @@ void LoadShedder::record_peer_share(double share, double mean_share) {
 }
 
 double LoadShedder::get_share() const {
-  if (!is_shedding_) {
+  // Once every stream is back, the ordinary queues of a busy resource shed none again.
+  if (!is_shedding_ || (unshed_sample_count_ > 0 && wait_ < kMinStall && !has_loss())) {
     return 1;
   }
   const double fitting_share = capacity_ / demand_;
