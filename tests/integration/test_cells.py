@@ -3,6 +3,7 @@ import base64
 import contextlib
 import json
 import os
+import shutil
 import signal
 import socket
 import subprocess
@@ -16,9 +17,12 @@ from api_support import validate_response
 from cell_support import find_creator, list_cell_nodes, shards, write_client_config
 from cluster import BINARY, SOURCE_DIRECTORY, wait_until
 from conftest import create_cluster_factory
+from gateway_support import Gateway, requires_mediamtx, write_scene_clip
+from test_gateway import start_broadcast
 from test_status_page import browser, find_button, get_text, open_page, wait_for_outcome  # noqa: F401
 from test_streams import read_records
 from test_upgrade import PREVIOUS_RELEASE, PYTHON_CLIENT, find_binary
+from video_support import IMAGE_DIRECTORY, MODEL_DIRECTORY
 from webhook_receiver import WebhookReceiver
 
 CELLS = range(3)
@@ -232,12 +236,6 @@ def test_node_cannot_join_another_cell(cluster, tmp_path):
         process.kill()
 
 
-def test_backup_writes_a_file_for_each_cell(cluster, tmp_path):
-    lines = cluster.run_command("backup", "--output", tmp_path / "backup").stdout.splitlines()
-    assert [json.loads(line)["cell"] for line in lines] == list(CELLS)
-    assert sorted(path.name for path in tmp_path.iterdir()) == ["backup", "backup.cell-1", "backup.cell-2"]
-
-
 def test_force_black_works_without_the_controllers_of_the_creators_cell(cluster):
     [stream] = start_streams(cluster, [find_creator(cluster, 1, 500)])
     with contextlib.ExitStack() as stack:
@@ -276,6 +274,12 @@ def test_failed_cell_affects_no_other(cluster, signal_number):
         for arguments in ([], ["--undo"]):
             cluster.run_command("admin", "force-black", creator, *arguments)
 
+        audit_arguments = ["audit", "--time", int(time.time()) - 1, "--window-ms", 500]
+        wait_until(lambda: cluster.run_command(*audit_arguments, "--creator", streams[0].creator,
+                                               check=False).returncode == 0)
+        stream_id = read_records(streams[0].path)[0]["stream_id"]
+        audit = cluster.run_command(*audit_arguments, "--stream", stream_id, check=False)
+        assert audit.returncode == 2 and "the relays of cell 0" in audit.stderr
         output, error_output = listing.communicate(timeout=60)
         assert listing.returncode == 1 and "lacks cell 0" in error_output
         assert all(str(stream.creator) in output for stream in streams)
@@ -338,3 +342,45 @@ def test_cluster_of_the_previous_release_gets_a_second_cell(start_cluster):
         assert run_json_command(cluster, "face", "get", "--creator", creator) == face
         [stream] = start_streams(cluster, [creator])
         stream.finish()
+
+
+def test_restore_of_every_cell_keeps_faces_and_later_deletions(start_cluster, tmp_path):
+    cluster = start_cluster(relays=0, workers=0, controllers=1, up_arguments=["--cells", 2])
+    creators = {(cell, is_kept): find_creator(cluster, cell, 100 * is_kept + 1)
+                for cell in (0, 1) for is_kept in (False, True)}
+    for creator in creators.values():
+        cluster.run_command("face", "register", "--creator", creator, "-", input=FACE)
+    cluster.run_command("backup", "--output", tmp_path / "backup")
+    assert sorted(path.name for path in tmp_path.iterdir()) == ["backup", "backup.cell-1"]
+    for cell in (0, 1):
+        cluster.run_command("face", "delete", "--creator", creators[cell, False])
+    for node in cluster.controllers:
+        node.drain()
+    for node in cluster.stores:
+        node.kill()
+        shutil.rmtree(node.data_directory)
+    for node in cluster.stores:
+        node.start()
+    lines = cluster.run_command("restore", "--input", tmp_path / "backup").stdout.splitlines()
+    assert [json.loads(line)["replayed_deletion_count"] for line in lines] == [1, 1]
+    for node in cluster.controllers:
+        node.start()
+    for (_, is_kept), creator in creators.items():
+        result = cluster.run_command("face", "get", "--creator", creator, check=False)
+        assert json.loads(result.stdout)["is_registered"] == is_kept
+
+
+@requires_mediamtx
+@pytest.mark.cpu_intensive
+def test_gateway_and_guests_work_in_another_cell(start_cluster, tmp_path):
+    assert shards.get_default_cell(shards.get_shard(42), [0, 1]) == 1
+    gateway = Gateway(start_cluster, up_arguments=["--cells", 2], model_directory=MODEL_DIRECTORY)
+    cluster = gateway.cluster
+    for node in list_cell_nodes(cluster, 0):
+        node.kill()
+    cluster.relays = list_cell_nodes(cluster, 1, "relay")
+    write_scene_clip(tmp_path / "clip.mp4")
+    _, viewer = start_broadcast(gateway, tmp_path / "clip.mp4")
+    viewer.wait_for_creator(3)
+    cluster.run_command("guest", "add", "--creator", 42, "--guest", "ann", IMAGE_DIRECTORY / "collins.jpg")
+    assert run_json_command(cluster, "guest", "list", "--creator", 42)["guest_id"] == "ann"

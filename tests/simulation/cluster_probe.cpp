@@ -20,9 +20,11 @@ double to_milliseconds(Duration duration) {
 }  // namespace
 
 ClusterProbe::ClusterProbe(SimulatedNetwork& network, SimulatedCluster& cluster,
-                           const bench::Scenario& scenario, bench::PartialReport& report)
+                           const bench::Scenario& scenario, bench::PartialReport& report,
+                           const std::list<SimulatedCluster>& other_cells)
     : network_(network),
       cluster_(cluster),
+      other_cells_(other_cells),
       scenario_(scenario),
       report_(report),
       start_time_(network.now()),
@@ -70,7 +72,7 @@ void ClusterProbe::observe_dispatch(std::size_t relay_index, std::size_t worker_
   const auto header = parse_header<DispatchHeader>(message).value_or(DispatchHeader{});
   const bool is_canary = is_canary_id(header.binding.stream);
   (is_canary ? canary_count_ : real_frame_count_) += is_measuring() ? 1 : 0;
-  if (is_canary) {
+  if (is_canary || relay_index >= frame_counts_.size()) {
     return;
   }
   ++frame_counts_.at(relay_index)[worker_index];
@@ -134,7 +136,7 @@ void ClusterProbe::sample_nodes() {
     double max_measured_seconds = 0;
     std::size_t max_connection_count = 0;
     std::size_t max_worker_connection_count = 0;
-    for (const SimulatedNode& node : cluster_.get_nodes(kind)) {
+    const auto sample_node = [&](const SimulatedNode& node) {
       CpuRecord& record = cpu_records_[node.runtime];
       const Duration cpu_time = node.runtime->get_processor().get_cpu_time();
       const double seconds = to_seconds(cpu_time - std::exchange(record.cpu_time, cpu_time));
@@ -147,6 +149,10 @@ void ClusterProbe::sample_nodes() {
         max_worker_connection_count =
             std::max(max_worker_connection_count, node.runtime->count_connections(Role::kWorker));
       }
+    };
+    std::ranges::for_each(cluster_.get_nodes(kind), sample_node);
+    for (const SimulatedCluster& cell : other_cells_) {
+      std::ranges::for_each(cell.get_nodes(kind), sample_node);
     }
     if (network_.now() == start_time_ || network_.now() - start_time_ > scenario_.duration) {
       continue;

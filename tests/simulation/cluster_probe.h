@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <list>
 #include <map>
 #include <tuple>
 #include <vector>
@@ -16,7 +17,7 @@ class ClusterProbe {
  public:
   // Starts measuring. The current time is time 0 of the scenario.
   ClusterProbe(SimulatedNetwork& network, SimulatedCluster& cluster, const bench::Scenario& scenario,
-               bench::PartialReport& report);
+               bench::PartialReport& report, const std::list<SimulatedCluster>& other_cells);
   ClusterProbe(const ClusterProbe&) = delete;
   ClusterProbe& operator=(const ClusterProbe&) = delete;
   ~ClusterProbe();
@@ -56,6 +57,7 @@ class ClusterProbe {
 
   SimulatedNetwork& network_;
   SimulatedCluster& cluster_;
+  const std::list<SimulatedCluster>& other_cells_;  // They count toward the CPU times and dispatches.
   const bench::Scenario& scenario_;
   bench::PartialReport& report_;
   TimePoint start_time_;

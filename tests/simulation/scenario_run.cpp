@@ -80,7 +80,7 @@ bench::PartialReport ScenarioRun::run_scenario() {
     return report_;
   }
   spdlog::info("the load starts");
-  probe_ = std::make_unique<ClusterProbe>(network_, cluster_, scenario_, report_);
+  probe_ = std::make_unique<ClusterProbe>(network_, cluster_, scenario_, report_, other_cells_);
   start_load();
   schedule_events();
   schedule_stalls();

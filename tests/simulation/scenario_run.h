@@ -16,7 +16,7 @@ namespace privacy_relay::simulation {
 struct ScenarioOptions {
   NetworkOptions network;
   Config config;
-  // Each cell has the scenario's nodes, and a share of its load. Events and the nodes' figures are of cell 0.
+  // Each cell has the scenario's nodes, and a share of its load. Events and quarantines are of cell 0.
   std::uint32_t cell_count = 1;
   bool shares_controller_connections = false;  // See bench::LoadOptions.
   double cpu_slowdown = 1;                     // Multiplies every CPU cost.

@@ -61,6 +61,14 @@ std::optional<audit::SealKey> find_seal_key(const AuditFlags& flags) {
   }
 }
 
+audit::SourceErrors query_cluster(const AuditFlags& flags, audit::Report& report) {
+  const Config config = load_config(flags.config_path);
+  const std::optional<CellId> cell = flags.cell || flags.stream_id
+                                         ? flags.cell
+                                         : audit::find_only_cell(config, require_creator_id(flags.creator));
+  return audit::ClusterReader(config, Role::kAdmin, cell).query_relays(report);
+}
+
 void run_audit(const AuditFlags& flags) {
   const bool asks_cluster = flags.directories.empty();
   const auto max_window_milliseconds = audit::kMaxQueryPeriod / 2ms;
@@ -71,10 +79,7 @@ void run_audit(const AuditFlags& flags) {
                     max_window_milliseconds));
   }
   audit::Report report(make_query(flags), find_seal_key(flags));
-  audit::SourceErrors errors =
-      asks_cluster ? audit::ClusterReader(load_config(flags.config_path), Role::kAdmin, flags.cell)
-                         .query_relays(report)
-                   : audit::SourceErrors();
+  audit::SourceErrors errors = asks_cluster ? query_cluster(flags, report) : audit::SourceErrors();
   for (const std::filesystem::path& directory : flags.directories) {
     if (std::vector<std::string> failures = audit::query_directory(directory, report); !failures.empty()) {
       std::ranges::move(failures, std::back_inserter(errors.failures));

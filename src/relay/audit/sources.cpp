@@ -6,7 +6,8 @@
 #include <set>
 #include <utility>
 
-#include "client/api/failover_http_client.h"
+#include "client/api/admin_client.h"
+#include "client/api/shard_client.h"
 #include "foundation/http/send_calls.h"
 #include "relay/audit/archive.h"
 #include "relay/audit/http_messages.h"
@@ -204,6 +205,21 @@ SourceErrors ClusterReader::query_relays(Report& report) {
     }
   }
   return errors;
+}
+
+std::optional<CellId> find_only_cell(const Config& config, CreatorId creator) {
+  if (config.other_cells.empty()) {
+    return std::nullopt;
+  }
+  const ShardId shard = get_shard(creator);
+  const CellId cell = get_default_cell(shard, config.get_cell_ids());
+  try {
+    const ShardTable table =
+        ShardClient(config, get_admin_token({}, config), kControllerTimeout).fetch_table(cell);
+    return table.get_owner(shard) == ShardOwner{cell, kFirstOwnedEpoch} ? std::optional(cell) : std::nullopt;
+  } catch (const std::runtime_error&) {
+    return std::nullopt;  // ClusterReader reports the cell if it does not answer that either.
+  }
 }
 
 std::vector<std::string> query_directory(const std::filesystem::path& directory, Report& report) {

@@ -47,6 +47,9 @@ class ClusterReader {
   std::vector<Cell> cells_;
 };
 
+// Returns the cell that has always owned the creator, if it confirms that. No other cell then has a record.
+[[nodiscard]] std::optional<CellId> find_only_cell(const Config& config, CreatorId creator);
+
 // Reads every archive and segment below `directory`.
 std::vector<std::string> query_directory(const std::filesystem::path& directory, Report& report);
 

@@ -19,7 +19,8 @@ constexpr std::size_t kMaxIntervalsPerPage = 5000;
 
 HttpResponse read_page(const Config& config, const audit::Query& query, const std::stop_token& stop_token) {
   const audit::SealKey key(load_token_key(config.key_directory, Action::kAdmin));
-  audit::ClusterReader reader(config, Role::kController);
+  audit::ClusterReader reader(config, Role::kController,
+                              audit::find_only_cell(config, CreatorId{query.creator_id()}));
   audit::PeriodReport period;
   const TimePoint deadline = read_boot_clock() + kPageTimeout;
   std::uint64_t next_time = query.first_unix_nanoseconds();

@@ -164,8 +164,8 @@ Json merge_overrides(const std::vector<CellView>& views) {
 Json merge_overviews(const std::vector<CellView>& views, CellId own_cell, const std::string& search) {
   const Json::array_t findings = merge_findings(views);
   Json::array_t streams = concatenate_items(views, "/streams");
-  std::ranges::stable_partition(streams,
-                                [&search](const Json& row) { return row.at("creator_id") == search; });
+  std::stable_partition(streams.begin(), streams.end(),
+                        [&search](const Json& row) { return row.at("creator_id") == search; });
   Json body{{"verdict", findings.empty() ? Json("healthy") : findings.front().at("severity")},
             {"findings", findings},
             {"controller_index", nullptr},
