@@ -39,13 +39,14 @@ def hold_fault(run, roles, duration, sleep=time.sleep, **fields):
         run.write_event("fault_undo", role=role, **fields)
 
 
-def inject_process_fault(run, nodes, fault, duration):
+def inject_process_fault(run, nodes, fault, duration, role=None):
+    """`role` is that of the recorded fault, if it is not that of the nodes."""
     for node in nodes:
         if fault == "partition":
             node.set_partitioned(True)
         else:
             node.send_signal({"pause": signal.SIGSTOP, "drain": signal.SIGTERM}.get(fault, signal.SIGKILL))
-    hold_fault(run, {node.role for node in nodes}, duration)
+    hold_fault(run, {role or node.role for node in nodes}, duration)
     for node in nodes:
         if fault == "partition":
             node.set_partitioned(False)

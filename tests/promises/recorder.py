@@ -16,6 +16,7 @@ from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor, wait
 from pathlib import Path
 
 import backend_workload
+import cell_faults
 import cpu_shortage
 import faults
 import full_disks
@@ -90,6 +91,7 @@ class Run:
         self.write_event = writer.write_event
         self.time_scale = options.time_scale
         self.is_extended = options.is_extended
+        self.cell_count = options.cell_count
         self.has_backend = options.has_backend
         self.shared_publisher_address = (shared_publisher.start_server(cluster)
                                          if options.has_shared_connections else None)
@@ -132,7 +134,7 @@ class Run:
     def start_monitors(self, node):
         """They end with the load."""
         monitors = {"controller": observers.run_controller_monitor, "relay": observers.run_relay_monitor}
-        if node.role in monitors:
+        if node.role in monitors and self.cell_count == 1:
             self.start_thread(monitors[node.role], node)
         if self.host_monitor and node.role != "store":
             description = {"name": node.name, "http_address": node.http_address}
@@ -147,7 +149,7 @@ def start_picture_clients(run, create_generator, creators):
 
 
 def start_synthetic_clients(run, create_generator, creators):
-    surge_creators = [100 + creator for creator in creators]
+    surge_creators = [100 + creator for creator in creators if run.cell_count == 1]
     all_creators = creators + surge_creators
     exclusive_creators = all_creators[len(SHARED_CREATORS) * run.is_extended:]
     disrupted_creators = (SHARED_CREATORS[-1], creators[-1]) if run.is_extended else ()
@@ -167,6 +169,11 @@ def start_synthetic_clients(run, create_generator, creators):
 
 def list_fault_schedules(run, creators):
     """Maps the name of each schedule, which seeds its generator, to its function and further arguments."""
+    if run.cell_count > 1:
+        return {"cells": (cell_faults.run_cell_faults,),
+                "shards": (cell_faults.run_shard_moves, [*creators, PROBE_CREATOR]),
+                **{f"forced{index}": (faults.run_forced_black, creators[index::3], index, 20)
+                   for index in range(3)}}
     schedules = {role: (faults.run_faults, role) for role in faults.FAULT_TYPES}
     if run.shortage_core is not None:
         del schedules["relay"]
@@ -196,9 +203,10 @@ def record_recovery(run):
     run.write_event("faults_finished")
     time.sleep(RECOVERY_SECONDS)
     probe_thread = run.start_thread(run_stream, PROBE_CREATOR, 1)
-    standby_thread = run.start_thread(standby_tests.probe_final_standbys)
+    standby_threads = [run.start_thread(standby_tests.probe_final_standbys)] if run.cell_count == 1 else []
     time.sleep(3)
-    standby_thread.join()
+    for thread in standby_threads:
+        thread.join()
     if run.infrastructure:
         run.call_function(standby_tests.fail_primaries)
     run.write_event("load_finished")
@@ -260,6 +268,8 @@ def format_worker_settings(options):
         return f"""
             worker.slot_count = 2
             video.model_directory = '{options.model_directory.resolve()}'"""
+    if options.cell_count > 1:  # Any one cell has room for all streams.
+        return "worker.slot_count = 32"
     service_ms = get_service_ms(options.stream_count)
     return f"""
         transforms = ['{TRANSFORMS[options.transform]}']
@@ -270,7 +280,8 @@ def format_worker_settings(options):
 
 def get_node_counts(options):
     """Every relay loop sends every worker canaries, which with pictures cost as much as a frame."""
-    return {"relay": 3, "worker": 4} if options.verifier == "regions" else {"relay": 4, "worker": 12}
+    is_small = options.verifier == "regions" or options.cell_count > 1
+    return {"relay": 3, "worker": 4} if is_small else {"relay": 4, "worker": 12}
 
 
 def create_cluster(options, node_cores, event_settings):
@@ -284,7 +295,8 @@ def create_cluster(options, node_cores, event_settings):
     counts = {f"{role}s": 0 if options.infrastructure else count
               for role, count in get_node_counts(options).items()}
     return PinnedCluster(options.directory / "cluster", node_cores, **counts, settings=settings,
-                         failure_domains=unequal_workers.FAILURE_DOMAIN_COUNT)
+                         failure_domains=unequal_workers.FAILURE_DOMAIN_COUNT,
+                         up_arguments=["--cells", options.cell_count] * (options.cell_count > 1))
 
 
 def start_hosts(cluster, writer, options):
@@ -328,7 +340,9 @@ def record_run(arguments):
         writer.write_event("start", seed=options.seed, worker_count=len(cluster.workers),
                            relay_count=len(cluster.relays), is_extended=options.is_extended,
                            verifier=options.verifier, admission_utilization=read_admission_utilization(),
-                           has_backend=options.has_backend,
+                           has_backend=options.has_backend, default_cells={
+                               creator: cell_faults.find_default_cell(creator, options.cell_count)
+                               for creator in (*range(1, options.stream_count + 1), PROBE_CREATOR)},
                            dispatches_per_frame=get_dispatches_per_frame(options),
                            usable_fraction=get_usable_fraction(get_service_ms(options.stream_count)))
         with host_stalls.record_stalls(writer, [core for core in cores if core != options.shortage_core],
@@ -358,6 +372,8 @@ def parse_arguments(arguments):
                         help="receives events, lists and ends streams, and queries the audit log")
     parser.add_argument("--shared-connections", dest="has_shared_connections", action="store_true",
                         help="half of the publishers are in one process, and share their connections")
+    parser.add_argument("--cells", dest="cell_count", type=int, default=1,
+                        help="whole cells fail and shards move, instead of other faults; use cell_checker.py")
     parser.add_argument("--cpu-shortage", dest="has_cpu_shortage", action="store_true",
                         help="relays lack CPU time instead of failing; needs root and a core")
     parser.add_argument("--verifier", choices=("checker", "witness", "regions"), default="checker",
@@ -372,8 +388,11 @@ def parse_arguments(arguments):
     if options.infrastructure == []:
         options.infrastructure = [kind for kind in INFRASTRUCTURE_KINDS
                                   if options.verifier != "regions" or kind not in SYNTHETIC_KINDS]
+    if options.cell_count > 1 and (options.infrastructure or options.has_cpu_shortage or
+                                   options.verifier == "regions"):
+        parser.error("--cells does not support --infrastructure, --cpu-shortage or --verifier regions")
     options.audit_directory = options.directory.resolve() / "audit"
-    options.relay_thread_count = 2 if options.is_extended and options.verifier != "regions" else 1
+    options.relay_thread_count = 2 if options.is_extended and get_node_counts(options)["relay"] > 3 else 1
     if options.verifier == "regions" and (kinds := set(SYNTHETIC_KINDS) & set(options.infrastructure)):
         parser.error(f"--verifier regions does not support --infrastructure {' '.join(sorted(kinds))}")
     return options

@@ -15,12 +15,13 @@ END_LINE = b"the end is stored\n"
 def start_server(cluster):
     """Return the address of the server's socket."""
     config = tomllib.loads(cluster.config_path.read_text())
+    addresses = [controller["address"] for cell in (config, *config.get("cells", ()))
+                 for controller in cell["controllers"]]
     with socket.socket(socket.AF_UNIX) as listener:
         listener.bind("")  # Selects an unused abstract address.
         listener.listen(128)
         cluster.processes.append(start_child(
-            [BINARY.with_name("shared-publisher"), cluster.key_directory,
-             *(controller["address"] for controller in config["controllers"])], stdin=listener))
+            [BINARY.with_name("shared-publisher"), cluster.key_directory, *addresses], stdin=listener))
         return listener.getsockname()
 
 
