@@ -108,12 +108,14 @@ async def follow_creator(run, generator, creator):
     token = run.cluster.issue_token("subscribe", "*")
     previous_id = 0
     while not run.is_finished.wait(generator.choice([0] * 8 + [3, 30])):
+        subscriber = privacy_relay.Subscriber(cluster, creator, token, wait=5, previous_stream_id=previous_id)
         with contextlib.suppress(privacy_relay.RelayError):
-            async with privacy_relay.Subscriber(cluster, creator, token, wait=5,
-                                                previous_stream_id=previous_id) as subscriber:
-                run.write_event("next_stream", creator=creator, previous_id=previous_id,
-                                stream_id=subscriber.stream_id, skipped_id=subscriber.skipped_stream_id)
-                previous_id = subscriber.stream_id
+            async with subscriber:
+                pass
+        if subscriber.stream_id:  # It also names a stream that could not be opened, because it has ended.
+            run.write_event("next_stream", creator=creator, previous_id=previous_id,
+                            stream_id=subscriber.stream_id, skipped_id=subscriber.skipped_stream_id)
+            previous_id = subscriber.stream_id
 
 
 def run_follower(run, generator, creator):
