@@ -136,7 +136,8 @@ class CellChecker(Checker):
             if has_overlap(self.list_cell_outages(write["creator"]), *interval):
                 continue
             self.counts["cell writes: writes"] += 1
-            futile_attempts = [(start, end) for node, start, end in write.get("attempts", ()) if has_overlap(
+            attempts = filter(None, [*write.get("attempts", ()), write.get("last_attempt")])
+            futile_attempts = [(start, end) for node, start, end in attempts if has_overlap(
                 [(fault["time"], fault["end_time"] + CELL_RECOVERY_SECONDS)
                  for fault in self.history.faults["cell"] if fault["cell"] == get_node_cell(node)],
                 start, end)]

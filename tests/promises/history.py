@@ -185,7 +185,7 @@ class History:
             case "write_end":
                 write = self.writes[event["creator"]][-1]
                 write.update(end_time=time, status=event["status"], body=event["body"],
-                             attempts=event.get("attempts", ()))
+                             attempts=event.get("attempts", ()), last_attempt=event.get("last_attempt"))
             case "shared_write_start":
                 self.shared_writes[event["creator"]][event["index"]] = {**event, "end_time": math.inf}
             case "shared_write_end":

@@ -21,7 +21,7 @@ def send_controller_request(run, generator, method, path, token, body=None):
                                                timeout=generator.choice([0.3, 6]))
             if response.status != 503:
                 return {"status": response.status, "body": response.json(), "is_retried": bool(attempts),
-                        "attempts": attempts}
+                        "attempts": attempts, "last_attempt": (controller.name, start_time, get_time())}
         time.sleep(0.05)
         attempts.append((controller.name, round(start_time, 3), round(get_time(), 3)))
     return {"status": None, "body": {}, "is_retried": True, "attempts": attempts}
