@@ -52,8 +52,9 @@ class LocalCluster:
         self.nodes: list[dict[str, Any]] = []
 
     @contextlib.contextmanager
-    def run_nodes(self) -> Iterator[None]:
-        with run_on_cores(sorted(os.sched_getaffinity(0)), [self.binary, "up", "--directory", self.directory],
+    def run_nodes(self, *arguments: str) -> Iterator[None]:
+        with run_on_cores(sorted(os.sched_getaffinity(0)),
+                          [self.binary, "up", "--directory", self.directory, *arguments],
                           stdout=subprocess.PIPE) as process:
             if process.stdout is None or "ready" not in process.stdout.readline():
                 raise SystemExit(f"{self.binary} up did not start a cluster")

@@ -193,6 +193,44 @@ paths:
           application/json:
             schema: {$ref: '#/components/schemas/ShardOwners'}
       responses: *shard_responses
+  /v1/shards/move:
+    parameters:
+      - $ref: '#/components/parameters/ExpectedCell'
+    post:
+      operationId: startShardMove
+      summary: Start to move shards of this cell to another. The leader carries that out.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [target_cell, shards]
+              properties:
+                target_cell: {type: integer}
+                shards: {type: array, items: {type: integer}}
+      responses: *shard_responses
+    delete:
+      operationId: cancelShardMove
+      summary: Keep the shards of the outgoing move that are not frozen
+      responses: *shard_responses
+    get:
+      operationId: getShardMove
+      summary: The progress of the outgoing move. Only the leader answers.
+      responses:
+        '200':
+          description: The progress
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [copied_record_count, wait]
+                properties:
+                  copied_record_count: {type: integer}
+                  wait: {type: string, description: What the move waits for; empty while it advances}
+        '401': {$ref: '#/components/responses/MissingToken'}
+        '403': {$ref: '#/components/responses/DeniedToken'}
+        '503': {$ref: '#/components/responses/Unavailable'}
   /v1/streams:
     parameters:
       - {$ref: '#/components/parameters/cell'}
@@ -718,7 +756,10 @@ components:
           required: [cell, states]
           properties:
             cell: {type: integer}
-            states: {type: array, items: {enum: [foreign, served]}}
+            states: {type: array, items: {enum: [foreign, served, leaving, frozen, arriving]}}
+            target_cell: {type: integer, description: Of the outgoing move}
+            source_cell: {type: integer, description: Of the incoming move}
+            is_erasing: {type: boolean, description: The store may still have records of foreign shards}
     Decimal: {type: string, pattern: '^[0-9]+$'}
     OverrideVersion:
       description: With several cells, a list of CELL:VERSION

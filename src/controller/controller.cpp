@@ -5,6 +5,7 @@
 #include "controller/events/record_events.h"
 #include "controller/frontend/cell_router.h"
 #include "controller/session.h"
+#include "controller/shards/shard_service.h"
 #include "controller/streams/history_eraser.h"
 #include "protocol/controller_links.h"
 
@@ -92,9 +93,11 @@ class Controller::Implementation {
                                                           add_connection(std::move(connection));
                                                         })
                                        : nullptr),
+        shard_service_(create_shard_context(store), options.face_key, options.shard_transport),
         housekeeping_timer_(runtime, kHousekeepingPeriod, [this] { run_housekeeping(); }) {
     election_.observe_term(options.recorded_term);
     placement_service_.on_refusal = options.on_refusal;
+    registry_.set_shard_observer([this] { handle_shard_change(); });
     registry_.set_term_observer([this](std::uint64_t term) { election_.observe_earlier_term(term); });
   }
 
@@ -163,6 +166,26 @@ class Controller::Implementation {
                 [this] { return leader_->get_pools().get_installed_frames_per_second(); }};
   }
 
+  ShardContext create_shard_context(store::Store& store) {
+    return {runtime_,
+            store,
+            registry_,
+            overrides_,
+            [this] { return leader_ != nullptr; },
+            [this] { return election_.get_term(); },
+            [this] { return leader_ ? leader_->count_streams_by_shard() : StreamCounts{}; },
+            [this] { return get_status().room_stream_count; }};
+  }
+
+  void handle_shard_change() {
+    election_.observe_term(registry_.find_shard_table()->get_moves().min_term());
+    if (leader_) {
+      leader_->handle_shard_change();
+    }
+    locator_.handle_shard_change();
+    shard_service_.update_tasks();
+  }
+
   void add_connection(std::unique_ptr<Connection> connection) {
     if (is_node_role(connection->get_peer_role())) {
       const std::uint64_t id = next_session_id_++;
@@ -215,6 +238,7 @@ class Controller::Implementation {
   ClientFrontend frontend_;
   SessionContext context_;
   std::unique_ptr<Listener> listener_;
+  ShardService shard_service_;
   PeriodicTimer housekeeping_timer_;
 };
 
@@ -306,6 +330,10 @@ Overrides& Controller::get_overrides() {
 
 StreamRecords& Controller::get_stream_records() {
   return implementation_->records_;
+}
+
+ShardService& Controller::get_shard_service() {
+  return implementation_->shard_service_;
 }
 
 void Controller::reconcile_creator(CreatorId creator) {

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "controller/shards/shard_transport.h"
 #include "controller/status.h"
 #include "foundation/base/metrics.h"
 #include "foundation/config/config.h"
@@ -25,6 +26,7 @@ class CellRouter;
 struct ClientRequest;
 class Overrides;
 class RequestAuthorizer;
+class ShardService;
 class StreamRecords;
 
 // Whether a peer with this role has its connection on the controller's own thread.
@@ -48,6 +50,7 @@ struct ControllerOptions {
   bool has_events = false;  // Starts and ends are written to the outbox; see docs/reference/events.md.
   // Gets each refusal of an authorized AdmitRequest that its client does not retry.
   std::function<void(CreatorId, const wire::Error&)> on_refusal;
+  ShardTransport shard_transport;  // Only a move of shards to another cell needs it.
 };
 
 class Controller {
@@ -81,6 +84,7 @@ class Controller {
   [[nodiscard]] const std::vector<CellAddresses>& get_cell_http_addresses() const;
   [[nodiscard]] Overrides& get_overrides();
   [[nodiscard]] StreamRecords& get_stream_records();
+  [[nodiscard]] ShardService& get_shard_service();
 
   // Makes a leader look at the creator's record, which starts the expiry of an open stream that no relay has.
   void reconcile_creator(CreatorId creator);

@@ -8,7 +8,6 @@
 #include <algorithm>
 
 #include "controller/registry/registry.h"
-#include "protocol/shard_table.h"
 
 namespace privacy_relay::controller {
 namespace {
@@ -50,6 +49,30 @@ std::optional<ShardId> find_override_shard(wire::OverrideKind kind, const std::s
   return kind == wire::OVERRIDE_CREATOR_BLACK && absl::SimpleAtoi(target, &creator_id)
              ? std::optional(get_shard(CreatorId{creator_id}))
              : std::nullopt;
+}
+
+void import_entries(const wire::OverrideList& exported, wire::OverrideList& list) {
+  for (const wire::OverrideList::Entry& entry : exported.entries()) {
+    if (std::ranges::none_of(list.entries(), [&](const wire::OverrideList::Entry& other) {
+          return other.kind() == entry.kind() && other.target() == entry.target();
+        })) {
+      *list.add_entries() = entry;
+    }
+  }
+  for (const std::uint64_t hash : exported.request_hashes()) {
+    append_value(*list.mutable_request_hashes(), hash);
+  }
+}
+
+void remove_foreign_entries(const ShardTable& table, wire::OverrideList& list) {
+  auto& entries = *list.mutable_entries();
+  entries.erase(std::remove_if(entries.begin(), entries.end(),
+                               [&](const wire::OverrideList::Entry& entry) {
+                                 const std::optional<ShardId> shard =
+                                     find_override_shard(entry.kind(), entry.target());
+                                 return shard && !table.is_held(*shard);
+                               }),
+                entries.end());
 }
 
 Overrides::Overrides(Runtime& runtime, store::Store& store, registry::Registry& registry,
@@ -150,6 +173,20 @@ void Overrides::synchronize_entries(bool waits_for_relay,
     read_record();
     on_done(result.error);
   });
+}
+
+wire::OverrideList Overrides::export_entries(const std::vector<ShardId>& shards) {
+  read_record();
+  const wire::OverrideList merged = make_list(entries_, {});
+  wire::OverrideList list;
+  *list.mutable_request_hashes() = merged.request_hashes();
+  for (const wire::OverrideList::Entry& entry : merged.entries()) {
+    if (const std::optional<ShardId> shard = find_override_shard(entry.kind(), entry.target());
+        shard && std::ranges::count(shards, *shard) > 0) {
+      *list.add_entries() = entry;
+    }
+  }
+  return list;
 }
 
 void Overrides::read_record() {

@@ -9,10 +9,10 @@
 #include <vector>
 
 #include "controller/override_request_archive.h"
-#include "foundation/base/shard.h"
 #include "protocol/face_request.h"
 #include "protocol/overrides.pb.h"
 #include "protocol/runtime.h"
+#include "protocol/shard_table.h"
 
 namespace privacy_relay::registry {
 class Registry;
@@ -22,6 +22,11 @@ namespace privacy_relay::controller {
 
 // Returns nullopt for the override of a node, which stays in its cell.
 [[nodiscard]] std::optional<ShardId> find_override_shard(wire::OverrideKind kind, const std::string& target);
+
+// Adds what Overrides::export_entries() has returned in another cell.
+void import_entries(const wire::OverrideList& exported, wire::OverrideList& list);
+// Removes the entries of the shards that `table` does not hold.
+void remove_foreign_entries(const ShardTable& table, wire::OverrideList& list);
 
 // Administrators' decisions. They are one record of the registry, so a change is acknowledged like a face
 // write: once it is committed, and every relay has applied it or has lost its lease.
@@ -67,6 +72,8 @@ class Overrides {
   [[nodiscard]] const std::set<Entry>& get_entries() const { return entries_; }
   // Differs after each change that sets `entry`, also if it was set already. Requires that it is set.
   [[nodiscard]] std::uint64_t get_fingerprint(const Entry& entry) const { return fingerprints_.at(entry); }
+  // The entries of `shards`, with the direct ones, and the hashes by which recent requests are recognized.
+  [[nodiscard]] wire::OverrideList export_entries(const std::vector<ShardId>& shards);
   // Returns nullopt until the overrides have been read from the store.
   [[nodiscard]] std::optional<FaceVersion> get_version() const { return version_; }
 

@@ -45,7 +45,8 @@ std::optional<ShardTable> ShardTable::parse(const std::string& content) {
   wire::StoredShardTable stored;
   const bool is_valid = stored.ParseFromString(content) && stored.states_size() == kShardCount &&
                         stored.owners_size() == kShardCount && stored.epochs_size() == kShardCount &&
-                        std::ranges::all_of(stored.states(), wire::ShardState_IsValid);
+                        std::ranges::all_of(stored.states(), wire::ShardState_IsValid) &&
+                        (stored.moves().restores().empty() || stored.moves().restores_size() == kShardCount);
   return is_valid ? std::optional(ShardTable(std::move(stored))) : std::nullopt;
 }
 
@@ -73,11 +74,19 @@ std::vector<ShardId> ShardTable::list_shards(wire::ShardState state) const {
 }
 
 bool ShardTable::is_served(ShardId shard) const {
-  return get_state(shard) == wire::SHARD_SERVED;
+  return get_state(shard) == wire::SHARD_SERVED || get_state(shard) == wire::SHARD_LEAVING;
 }
 
 bool ShardTable::is_held(ShardId shard) const {
-  return is_served(shard);
+  return is_served(shard) || get_state(shard) == wire::SHARD_FROZEN;
+}
+
+bool ShardTable::is_outgoing(ShardId shard) const {
+  return get_state(shard) == wire::SHARD_LEAVING || get_state(shard) == wire::SHARD_FROZEN;
+}
+
+bool ShardTable::has_token(std::uint64_t token) const {
+  return get_moves().has_incoming() && get_moves().incoming().token() == token;
 }
 
 void ShardTable::set_state(ShardId shard, wire::ShardState state) {
@@ -101,6 +110,32 @@ void ShardTable::merge_hints(const ShardMap& hints) {
       set_owner(shard, {get_cell(), kFirstOwnedEpoch});
       set_state(shard, wire::SHARD_SERVED);
     }
+  }
+}
+
+void ShardTable::set_inherited_restore(ShardId shard, const wire::InheritedRestore& restore) {
+  auto& restores = *get_moves().mutable_restores();
+  while (restores.size() < static_cast<int>(kShardCount)) {
+    restores.Add();
+  }
+  (restores[to_index(shard)] = restore).set_is_present(true);
+}
+
+void ShardTable::abandon_copy(std::uint64_t erasure_id) {
+  for (const ShardId shard : list_shards(wire::SHARD_ARRIVING)) {
+    set_state(shard, wire::SHARD_FOREIGN);
+    get_moves().set_erasure_id(erasure_id);
+  }
+  remove_finished_moves();
+}
+
+void ShardTable::remove_finished_moves() {
+  if (stored_.moves().has_outgoing() &&
+      std::ranges::none_of(list_all_shards(), [this](ShardId shard) { return is_outgoing(shard); })) {
+    get_moves().clear_outgoing();
+  }
+  if (stored_.moves().has_incoming() && list_shards(wire::SHARD_ARRIVING).empty()) {
+    get_moves().clear_incoming();
   }
 }
 

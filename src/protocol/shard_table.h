@@ -42,12 +42,22 @@ class ShardTable {
   [[nodiscard]] bool is_served(CreatorId creator) const { return is_served(get_shard(creator)); }
   // True if the cell's records of the shard are the valid ones.
   [[nodiscard]] bool is_held(ShardId shard) const;
+  [[nodiscard]] bool is_outgoing(ShardId shard) const;
+  [[nodiscard]] const wire::MoveState& get_moves() const { return stored_.moves(); }
+  [[nodiscard]] wire::MoveState& get_moves() { return *stored_.mutable_moves(); }
+  // True if `token` is that of the incoming move.
+  [[nodiscard]] bool has_token(std::uint64_t token) const;
 
   void set_state(ShardId shard, wire::ShardState state);
   void set_owner(ShardId shard, const ShardOwner& owner);
   // Adopts each hint with a higher epoch, for the shards that are not held. One that names this cell counts
   // only with kOfferedEpoch: with any other, this cell has lost the shard's records.
   void merge_hints(const ShardMap& hints);
+  void set_inherited_restore(ShardId shard, const wire::InheritedRestore& restore);
+  // Ends the incoming move, if there is one. The records that it has copied are to be erased.
+  void abandon_copy(std::uint64_t erasure_id);
+  // Call it after shards have left the states of a move.
+  void remove_finished_moves();
 
  private:
   explicit ShardTable(wire::StoredShardTable stored) : stored_(std::move(stored)) {}

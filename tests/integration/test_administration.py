@@ -37,6 +37,8 @@ def test_every_operation_follows_the_specification(cluster):
             query = f"?expected_version={leader.get_json('/v1/overrides')['version']}"
             response = leader.send_request(method, get_example_path(path) + query, token=token)
         expected_status = 307 if is_face and method == "DELETE" else 409 if path == "/v1/lost-relays" else 200
+        if (method, path) == ("POST", "/v1/shards/move"):
+            expected_status = 400  # The cluster has no other cell.
         assert response.status == expected_status, (method, path, response)
         validate_response(method, path, response)
         for other_token in (None, cluster.issue_token("publish", 7)):

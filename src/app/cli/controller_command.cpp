@@ -69,6 +69,11 @@ void run_controller(const ControllerFlags& flags) {
   const std::optional<LockFile> lock =
       try_acquire_lock_file(config.state_directory / fmt::format("controller-{}.lock", flags.index));
   controller::BackendApi backend_api(loop, node.get_http_server(), authority, config);
+  const controller::CellDirectory get_cell_addresses = [&config](CellId id) {
+    return std::ranges::count(config.get_cell_ids(), id) > 0
+               ? config.select_cell(id).get_controller_http_addresses()
+               : std::vector<std::string>();
+  };
   controller::Controller controller(
       loop, *store, authority, config,
       backend_api.add_observers(
@@ -80,7 +85,8 @@ void run_controller(const ControllerFlags& flags) {
            .on_elected = [&](std::uint64_t term) { change_recorder.record_progress({.term = term}); },
            .local_record = &change_recorder,
            .replaced_address = flags.replaced_address,
-           .disk_id = lock ? lock->get_disk_id() : loop.generate_random()}),
+           .disk_id = lock ? lock->get_disk_id() : loop.generate_random(),
+           .shard_transport = controller::create_shard_transport(loop, get_cell_addresses)}),
       node.get_metrics());
   backend_api.start_services(controller, *store, face_key, node.get_metrics());
   const PeriodicTimer progress_timer(loop, kRecordSyncPeriod, [&] {
@@ -88,7 +94,7 @@ void run_controller(const ControllerFlags& flags) {
         {controller.get_registry().get_status().revision, controller.get_status().term});
   });
   controller::add_admin_routes(node.get_http_server(), controller, authority);
-  controller::add_shard_routes(node.get_http_server(), controller, authority);
+  controller::add_shard_routes(node.get_http_server(), controller, authority, get_cell_addresses);
   controller::overview::OverviewService overview_service(loop, node.get_http_server(), controller, *store,
                                                          config, flags.index, authority, node.get_metrics());
   // A group renews the last lease for max_outage, and its own last grant is shorter than a lease.

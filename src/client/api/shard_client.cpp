@@ -5,11 +5,20 @@
 #include <nlohmann/json.hpp>
 
 #include "client/api/shard_json.h"
+#include "client/api/shard_mover.h"
 
 namespace privacy_relay {
 namespace {
 
 constexpr Duration kHedgeDelay = 1s;
+constexpr int kConflictStatus = 409;
+
+nlohmann::json parse_response(CellId cell, const HttpResult& result) {
+  if (!result.error.empty() || result.response.status != 200) {
+    throw std::runtime_error(fmt::format("cell {}: {}", to_integer(cell), describe_http_error(result)));
+  }
+  return nlohmann::json::parse(result.response.body);
+}
 
 }  // namespace
 
@@ -23,21 +32,49 @@ ShardClient::ShardClient(const Config& config, std::string admin_token, Duration
   }
 }
 
-nlohmann::json ShardClient::send_request(CellId cell, const std::string& method, const std::string& target,
-                                         std::string body) {
+HttpResult ShardClient::try_request(CellId cell, const std::string& method, const std::string& target,
+                                    std::string body, Duration timeout) {
   std::optional<HttpResult> result;
   // A controller of another cell must not execute it, whatever the configuration says.
   clients_.at(cell).send({.method = method,
                           .target = fmt::format("{}?cell={}", target, to_integer(cell)),
                           .body = std::move(body),
                           .bearer_token = token_},
-                         kHedgeDelay, loop_.now() + timeout_,
+                         kHedgeDelay, loop_.now() + timeout,
                          [&result](HttpResult value) { result = std::move(value); });
   loop_.run_until([&result] { return result.has_value(); });
-  if (result.value().response.status != 200) {
-    throw std::runtime_error(fmt::format("cell {}: {}", to_integer(cell), describe_http_error(*result)));
+  return result.value_or(HttpResult());
+}
+
+nlohmann::json ShardClient::send_request(CellId cell, const std::string& method, const std::string& target,
+                                         std::string body) {
+  return parse_response(cell, try_request(cell, method, target, std::move(body), timeout_));
+}
+
+bool ShardClient::start_move(CellId source, CellId target, const std::vector<ShardId>& shards) {
+  const HttpResult result =
+      try_request(source, "POST", "/v1/shards/move",
+                  nlohmann::json{{"target_cell", target}, {"shards", shards}}.dump(), timeout_);
+  return result.response.status != kConflictStatus && parse_response(source, result).is_object();
+}
+
+void ShardClient::cancel_move(CellId source) {
+  send_request(source, "DELETE", "/v1/shards/move");
+}
+
+std::string ShardClient::describe_move(CellId source) {
+  const HttpResult result = try_request(source, "GET", "/v1/shards/move", {}, kHedgeDelay);
+  if (!result.error.empty() || result.response.status != 200) {
+    return "no leader answers";
   }
-  return nlohmann::json::parse(result->response.body);
+  const nlohmann::json progress = parse_response(source, result);
+  const std::string wait = progress.at("wait");
+  return fmt::format("{} records copied{}{}", progress.at("copied_record_count").get<std::uint64_t>(),
+                     wait.empty() ? "" : "; waiting: ", wait);
+}
+
+void ShardClient::wait_for(Duration duration) {
+  loop_.run_until([] { return false; }, duration);
 }
 
 ShardTable ShardClient::fetch_table(CellId cell) {
@@ -105,7 +142,8 @@ ShardMap select_newest_owners(std::span<const ShardTable> tables) {
 }
 
 void balance_shards(const Config& config, std::string admin_token, Duration timeout) {
-  ShardClient(config, std::move(admin_token), timeout).synchronize_owners();
+  ShardClient client(config, std::move(admin_token), timeout);
+  move_shards(client, list_default_targets(client.get_cells()), [](const std::string&) {});
 }
 
 }  // namespace privacy_relay

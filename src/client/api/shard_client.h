@@ -25,7 +25,16 @@ class ShardClient {
   // which it returns. It also throws if a shard's owner is not in the configuration, or has lost the shard.
   ShardMap synchronize_owners();
 
+  // Returns false if the source's table does not permit that now.
+  [[nodiscard]] bool start_move(CellId source, CellId target, const std::vector<ShardId>& shards);
+  void cancel_move(CellId source);
+  // Says how far the source's leader has come, or what it waits for.
+  [[nodiscard]] std::string describe_move(CellId source);
+  void wait_for(Duration duration);
+
  private:
+  HttpResult try_request(CellId cell, const std::string& method, const std::string& target, std::string body,
+                         Duration timeout);
   nlohmann::json send_request(CellId cell, const std::string& method, const std::string& target,
                               std::string body = {});
   ShardTable send_hints(CellId cell, const ShardMap& hints);
@@ -40,7 +49,7 @@ class ShardClient {
 // The owner with the highest epoch in any of `tables`, for each shard.
 [[nodiscard]] ShardMap select_newest_owners(std::span<const ShardTable> tables);
 
-// Gives every shard to its default cell. It can be repeated.
+// Gives every shard to its default cell, as move_shards() does.
 void balance_shards(const Config& config, std::string admin_token, Duration timeout);
 
 }  // namespace privacy_relay

@@ -63,6 +63,14 @@ nlohmann::ordered_json encode_shard_table(const ShardTable& table) {
     body["states"].push_back(
         absl::AsciiStrToLower(wire::ShardState_Name(table.get_state(shard)).substr(kStatePrefix.size())));
   }
+  const wire::MoveState& moves = table.get_moves();
+  if (moves.has_outgoing()) {
+    body["target_cell"] = moves.outgoing().peer_cell_id();
+  }
+  if (moves.has_incoming()) {
+    body["source_cell"] = moves.incoming().peer_cell_id();
+  }
+  body["is_erasing"] = moves.erasure_id() != 0;
   return body;
 }
 
@@ -78,6 +86,14 @@ ShardTable parse_shard_table(const nlohmann::json& body) {
     table.set_owner(shard, map.get_owner(shard));
     table.set_state(shard, state);
   }
+  wire::MoveState& moves = table.get_moves();
+  if (body.contains("target_cell")) {
+    moves.mutable_outgoing()->set_peer_cell_id(parse_index(body, "target_cell", kMaxCellCount));
+  }
+  if (body.contains("source_cell")) {
+    moves.mutable_incoming()->set_peer_cell_id(parse_index(body, "source_cell", kMaxCellCount));
+  }
+  moves.set_erasure_id(body.value("is_erasing", false) ? 1 : 0);
   return table;
 }
 

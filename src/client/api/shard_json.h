@@ -11,7 +11,8 @@ namespace privacy_relay {
 [[nodiscard]] nlohmann::ordered_json encode_shard_map(const ShardMap& map);
 [[nodiscard]] ShardMap parse_shard_map(const nlohmann::json& body);
 
-// It has the fields of encode_shard_map() too.
+// It has the fields of encode_shard_map() too. Of the moves it has only the other cell, and whether an
+// erasure is pending.
 [[nodiscard]] nlohmann::ordered_json encode_shard_table(const ShardTable& table);
 [[nodiscard]] ShardTable parse_shard_table(const nlohmann::json& body);
 

@@ -63,6 +63,7 @@ class Leader {
 
   // See StreamRecords::Observer.
   void handle_record_change(CreatorId creator) { lifetimes_.reconcile_creator(creator); }
+  void handle_shard_change() { lifetimes_.handle_shard_change(); }
   void check_confirmations() { lifetimes_.check_confirmations(); }
   // True once it has the relays' inventories.
   [[nodiscard]] bool is_rebuilt() const { return is_rebuilt_; }
@@ -87,6 +88,7 @@ class Leader {
   [[nodiscard]] const WorkerPools& get_pools() const { return pools_; }
   void fill_status(ControllerStatus& status) const;
   void fill_status(RelaySummary& status);
+  [[nodiscard]] std::array<std::uint32_t, kShardCount> count_streams_by_shard() const;
   [[nodiscard]] std::vector<StreamSummary> list_streams(StreamId after, std::size_t limit) const;
 
  private:

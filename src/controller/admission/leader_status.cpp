@@ -55,6 +55,14 @@ void Leader::fill_status(RelaySummary& status) {
       static_cast<std::size_t>(allocation.standby_load.stream_count) - allocation.candidate_streams.size();
 }
 
+std::array<std::uint32_t, kShardCount> Leader::count_streams_by_shard() const {
+  std::array<std::uint32_t, kShardCount> counts{};
+  for (const auto& [id, stream] : table_.get_streams()) {
+    ++counts[to_integer(get_shard(stream.get_creator()))];
+  }
+  return counts;
+}
+
 std::vector<StreamSummary> Leader::list_streams(StreamId after, std::size_t limit) const {
   std::vector<StreamSummary> streams;
   const auto& records = table_.get_streams();

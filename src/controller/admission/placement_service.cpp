@@ -87,7 +87,10 @@ void PlacementService::handle_request(const ClientRequest& request, Respond resp
     counters_.count_response(type, response);
     respond(response);
   };
-  if (const auto* admission = std::get_if<wire::AdmitRequest>(&request.message)) {
+  // The request was routed before its shard left, or the shard is frozen.
+  if (const std::optional<std::string> denial = registry_.find_shard_denial(request.get_creator())) {
+    send_response(make_refusal(make_retry_error(wire::UNAVAILABLE, *denial)));
+  } else if (const auto* admission = std::get_if<wire::AdmitRequest>(&request.message)) {
     admit_stream(*admission, create_reply(true, std::move(send_response)));
   } else if (const auto* resume = std::get_if<wire::ResumeRequest>(&request.message)) {
     resume_stream(request.ticket, *resume, request.credential,

@@ -19,7 +19,34 @@ StreamLifetimes::StreamLifetimes(Context context, std::uint64_t term)
       term_(term),
       tick_timer_(context_.runtime, kTickPeriod, [this] { on_tick(); }) {}
 
+void StreamLifetimes::handle_shard_change() {
+  shard_change_time_ = context_.runtime.now();
+  std::vector<CreatorId> creators;
+  for (const auto& [id, stream] : context_.table.get_streams()) {
+    if (!context_.records.is_served(stream.get_creator())) {
+      creators.push_back(stream.get_creator());
+    }
+  }
+  for (const CreatorId creator : creators) {
+    drop_streams(creator);
+  }
+  absl::erase_if(absent_streams_,
+                 [this](const auto& entry) { return !context_.records.is_served(entry.second.creator); });
+}
+
+// Their records stay open, so they resume in the shard's next cell.
+void StreamLifetimes::drop_streams(CreatorId creator) {
+  while (AdmittedStream* stream = context_.table.get_creator_streams(creator).find_stream(
+             [](const AdmittedStream&) { return true; })) {
+    context_.installer.remove_stream(*stream, wire::RELEASE_MOVED, false);
+  }
+}
+
 void StreamLifetimes::reconcile_creator(CreatorId creator) {
+  if (!context_.records.is_served(creator)) {
+    drop_streams(creator);
+    return;
+  }
   const std::optional<wire::StreamRecord> record = context_.records.find_record(creator);
   if (!record) {
     if (context_.table.get_creator_streams(creator).current != nullptr &&
@@ -175,7 +202,8 @@ bool StreamLifetimes::release_if_closed(const RelayAllocation& relay, const wire
 }
 
 StreamLifetimes::AbsentStream& StreamLifetimes::track_stream(CreatorId creator, StreamId id) {
-  const TimePoint release_time = get_admission_term(id) < term_ ? TimePoint::min() : context_.runtime.now();
+  // A stream of an earlier term may have come with its shard.
+  const TimePoint release_time = get_admission_term(id) < term_ ? shard_change_time_ : context_.runtime.now();
   return absent_streams_.try_emplace(id, AbsentStream{creator, release_time}).first->second;
 }
 

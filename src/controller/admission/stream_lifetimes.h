@@ -40,6 +40,8 @@ class StreamLifetimes {
 
   // Call it after a stream of `creator` has been added or opened, and after its record has changed.
   void reconcile_creator(CreatorId creator);
+  // Drops the streams of the shards that the cell no longer serves, and lets those of new shards resume.
+  void handle_shard_change();
   // Call it when StreamRecords::is_confirmed() may have changed.
   void check_confirmations();
   // Releases a stream that its record has not closed. It can resume for a while, if it may have been opened.
@@ -69,6 +71,7 @@ class StreamLifetimes {
     bool is_expiring = false;                     // The write is in flight.
   };
 
+  void drop_streams(CreatorId creator);
   void reconcile_stream(AdmittedStream& stream, const wire::StreamRecord& record);
   void write_opening(const AdmittedStream& stream);
   // Returns the callback for a request on behalf of `creator`'s streams, of which there is one at a time.
@@ -85,6 +88,7 @@ class StreamLifetimes {
   Context context_;
   std::uint64_t term_;
   std::optional<TimePoint> rebuilt_at_;
+  TimePoint shard_change_time_ = TimePoint::min();
   bool is_import_complete_ = false;
   absl::btree_map<StreamId, AbsentStream> absent_streams_;
   absl::btree_set<CreatorId> requesting_creators_;

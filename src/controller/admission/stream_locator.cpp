@@ -224,6 +224,18 @@ void StreamLocator::handle_change(CreatorId creator) {
   }
 }
 
+void StreamLocator::handle_shard_change() {
+  std::vector<CreatorId> creators;
+  for (const auto& [key, watch] : watches_) {
+    if (!records_.is_served(key.first)) {
+      creators.push_back(key.first);
+    }
+  }
+  for (const CreatorId creator : creators) {
+    handle_change(creator);
+  }
+}
+
 void StreamLocator::expire_watches() {
   while (!watch_deadlines_.empty() && watch_deadlines_.begin()->first <= runtime_.now()) {
     const WatchKey key = watch_deadlines_.extract(watch_deadlines_.begin()).value().second;

@@ -27,6 +27,8 @@ class StreamLocator {
   void locate_stream(Lookup lookup);
   // Answers the watches of a creator whose record or placement has changed.
   void handle_change(CreatorId creator);
+  // Ends the watches for the shards that the cell no longer serves.
+  void handle_shard_change();
 
  private:
   using LookupPointer = std::shared_ptr<const Lookup>;

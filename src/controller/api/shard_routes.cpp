@@ -1,13 +1,22 @@
 #include "controller/api/shard_routes.h"
 
-#include <nlohmann/json.hpp>
+#include <fmt/format.h>
 
+#include <nlohmann/json.hpp>
+#include <random>
+
+#include "client/api/failover_http_client.h"
 #include "client/api/shard_json.h"
-#include "controller/shards/shard_writer.h"
+#include "controller/shards/shard_service.h"
 #include "foundation/http/api_request.h"
 
 namespace privacy_relay::controller {
 namespace {
+
+constexpr const char* kTransferPath = "/v1/shards/transfer";
+constexpr const char* kTransferContentType = "application/octet-stream";
+// Shards may be frozen meanwhile. The target elects another leader within about this time.
+constexpr Duration kTransferTimeout = 3s;
 
 // Answers with the table, once `result` has made it current.
 FaceResultCallback create_responder(Controller& controller, HttpReply reply) {
@@ -37,9 +46,60 @@ ShardChange parse_hints(const nlohmann::json& body) {
   };
 }
 
+std::string describe_unknown_cell(CellId cell) {
+  return fmt::format(
+      "the controller's configuration has no other cell {}; add it, and send SIGHUP to the controllers",
+      to_integer(cell));
+}
+
+ShardChange parse_move(const nlohmann::json& body, const CellDirectory& get_addresses, CellId own_cell) {
+  const CellId target{parse_index(body, "target_cell", kMaxCellCount)};
+  if (target == own_cell || get_addresses(target).empty()) {
+    throw std::invalid_argument(describe_unknown_cell(target));
+  }
+  std::vector<ShardId> shards;
+  for (const std::uint32_t index : parse_indices(body, "shards", kShardCount)) {
+    shards.push_back(ShardId{index});
+  }
+  std::random_device device;
+  return create_move_start(target, std::move(shards),
+                           std::uniform_int_distribution<std::uint64_t>(1)(device));
+}
+
+HttpResponse describe_move(Controller& controller) {
+  if (!controller.is_leader()) {
+    return make_error_response(503, "only the leader knows the progress; ask another controller");
+  }
+  const MoveProgress progress = controller.get_shard_service().get_progress().value_or(MoveProgress());
+  return make_json_response({{"copied_record_count", progress.copied_record_count}, {"wait", progress.wait}});
+}
+
 }  // namespace
 
-void add_shard_routes(HttpServer& server, Controller& controller, const Authorizer& authorizer) {
+ShardTransport create_shard_transport(EventLoop& loop, CellDirectory get_addresses) {
+  return [&loop, client = std::make_shared<HttpClient>(loop, Role::kController),
+          get_addresses = std::move(get_addresses)](CellId cell, std::size_t controller_index,
+                                                    std::string body, const auto& on_result) {
+    const std::vector<std::string> addresses = get_addresses(cell);
+    if (addresses.empty()) {
+      loop.post([on_result, cell] { on_result(describe_unknown_cell(cell), {}); });
+      return;
+    }
+    client->send({.method = "POST",
+                  .address = addresses[controller_index % addresses.size()],
+                  .target = kTransferPath,
+                  .body = std::move(body),
+                  .headers = {{"content-type", kTransferContentType}},
+                  .timeout = kTransferTimeout},
+                 [on_result](const HttpResult& result) {
+                   on_result(result.response.status == 200 ? "" : describe_http_error(result),
+                             result.response.body);
+                 });
+  };
+}
+
+void add_shard_routes(HttpServer& server, Controller& controller, const Authorizer& authorizer,
+                      CellDirectory get_addresses) {
   const auto add_route = [&](const char* method, const char* path,
                              const std::function<ShardChange(const nlohmann::json&)>& parse_change) {
     server.add_deferred_route(
@@ -68,6 +128,24 @@ void add_shard_routes(HttpServer& server, Controller& controller, const Authoriz
   };
   add_route("GET", "/v1/shards", nullptr);
   add_route("POST", "/v1/shards/hints", parse_hints);
+  add_route("POST", "/v1/shards/move",
+            [&controller, get_addresses = std::move(get_addresses)](const auto& body) {
+              return parse_move(body, get_addresses, controller.get_registry().get_cell());
+            });
+  add_route("DELETE", "/v1/shards/move", [](const auto&) { return create_move_cancellation(); });
+  server.add_route("GET", "/v1/shards/move", [&controller, &authorizer](const HttpRequest& request) {
+    authorize_request(authorizer, request, {Action::kAdmin}, CreatorId{});
+    check_cell(controller, request);
+    return describe_move(controller);
+  });
+  server.add_deferred_route(
+      "POST", kTransferPath, [&controller](const HttpRequest& request, const HttpReply& reply) {
+        if (!controller.get_shard_service().handle_transfer(request.body, [reply](std::string body) {
+              reply({.body = std::move(body), .content_type = kTransferContentType});
+            })) {
+          reply(make_error_response(403, "the body is not encrypted with this cell's face key"));
+        }
+      });
 }
 
 }  // namespace privacy_relay::controller

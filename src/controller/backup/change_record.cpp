@@ -38,6 +38,10 @@ std::uint64_t compute_checksum(const RecordSummary& summary) {
   return XXH64(values.data(), values.size() * sizeof(std::uint64_t), 0);
 }
 
+std::uint64_t get_first_revision(const RecordedWrite& write) {
+  return write.version - write.skipped_revision_count;
+}
+
 }  // namespace
 
 std::string get_change_record_name(std::string_view face_key, CellId cell, std::size_t controller_index) {
@@ -134,8 +138,8 @@ void ChangeRecord::append_writes(const std::vector<RecordedWrite>& writes, Recor
     std::uint64_t& last_revision = summary_.last_revisions[write.history_id];
     last_revision = std::max(last_revision, write.version);
     progress.revision = std::max(progress.revision, write.version);
-    if (index + 1 == writes.size() || writes[index + 1].version != write.version + 1) {
-      add_revision_range(writes[std::exchange(first_index, index + 1)].version, write.version);
+    if (index + 1 == writes.size() || get_first_revision(writes[index + 1]) != write.version + 1) {
+      add_revision_range(get_first_revision(writes[std::exchange(first_index, index + 1)]), write.version);
     }
   }
   for (const std::uint64_t history_id : history_ids) {

@@ -18,11 +18,12 @@ namespace privacy_relay::backup {
 
 struct RecordedWrite {
   std::uint64_t creator_id = 0;
-  std::uint64_t version = 0;
+  std::uint64_t version = 0;  // The revision of the write.
   bool is_deletion = false;
   std::string content;  // For kOverridesRecordId the record's; otherwise compute_person_digests().
   std::uint64_t history_id = 0;
   bool is_import = false;
+  std::uint64_t skipped_revision_count = 0;  // Before `version`, by a move. Only the ranges keep it.
 };
 
 struct RecordedProgress {

@@ -75,11 +75,14 @@ void ChangeRecorder::record_batch(const wire::LogBatch& batch) {
     dropped_counter_.Increment(batch.records_size());
     return;
   }
+  std::uint64_t previous_revision = batch.previous().revision();
   for (const wire::FaceRecord& record : batch.records()) {
+    const std::uint64_t revision = registry::get_record_revision(record);
     const bool has_overrides = CreatorId{record.creator_id()} == kOverridesRecordId;
-    queued_writes_.push_back({record.creator_id(), record.version(), record.reference().empty(),
+    queued_writes_.push_back({record.creator_id(), revision, record.reference().empty(),
                               has_overrides ? record.reference() : compute_person_digests(record.reference()),
-                              batch.history_id(), record.is_imported()});
+                              batch.history_id(), record.is_imported(),
+                              revision - std::exchange(previous_revision, revision) - 1});
   }
 }
 

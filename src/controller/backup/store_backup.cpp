@@ -9,6 +9,7 @@
 #include <stdexcept>
 
 #include "controller/backup/partial_file.h"
+#include "controller/registry/key_scanner.h"
 #include "controller/registry/store_format.h"
 #include "foundation/database/database.h"
 #include "foundation/process/system_call.h"
@@ -18,41 +19,26 @@
 namespace privacy_relay::backup {
 namespace {
 
+using registry::kRecordPrefix;
+
 constexpr std::uint64_t kBackupFormatVersion = 2;
 constexpr std::uint64_t kFormatVersionWithoutChecksum = 1;
 constexpr std::string_view kSqliteSignature = "SQLite";
-constexpr std::int64_t kEntriesPerRead = 500;
 constexpr std::size_t kMaxEntriesPerWrite = 1000;
 constexpr std::size_t kMaxBytesPerWrite = std::size_t{1} << 20U;
-constexpr std::string_view kRecordPrefix = "registry/0/face/";
 // The other keys describe running processes. The log would also hold faces that were replaced since.
 constexpr std::array kCopiedPrefixes = {std::string_view("controller/"), kRecordPrefix,
                                         std::string_view("registry/lease/")};
 
-// The pages are read at different revisions, so that no compaction can interrupt a long copy.
-//
-// etcd visits every key of a range, whatever the limit. So a read ends with the keys that share a prefix with
-// its first one. That prefix is the common one of the last full page, and gets shorter after each partial
-// page.
 void copy_prefix(const TransactionExecutor& execute, std::string_view prefix, const auto& on_entry) {
   // The stream records follow the faces, and a restore ends every stream.
-  const std::string end_key = prefix == kRecordPrefix
-                                  ? registry::get_record_key(get_stream_record_id(CreatorId{0}))
-                                  : make_prefix_range(prefix).end_key;
-  store::StoreRange range{.begin_key = std::string(prefix), .limit = kEntriesPerRead};
-  for (std::size_t prefix_size = prefix.size(); range.begin_key < end_key;) {
-    range.end_key = std::min(end_key, make_prefix_range(range.begin_key.substr(0, prefix_size)).end_key);
-    const store::StoreResult result = execute({.reads = {range}});
-    const std::vector<store::StoreEntry>& entries = result.ranges[0];
-    std::ranges::for_each(entries, on_entry);
-    if (std::ssize(entries) == kEntriesPerRead) {
-      prefix_size =
-          std::ranges::mismatch(entries.front().key, entries.back().key).in1 - entries.front().key.begin();
-      range.begin_key = entries.back().key + '\0';
-    } else {
-      prefix_size = std::max(prefix_size - 1, prefix.size());
-      range.begin_key = range.end_key;
-    }
+  registry::KeyScanner scanner(
+      prefix, {},
+      prefix == kRecordPrefix ? registry::get_record_key(get_stream_record_id(CreatorId{0})) : "");
+  while (!scanner.is_finished()) {
+    const store::StoreResult result = execute({.reads = {scanner.get_range()}});
+    std::ranges::for_each(result.ranges[0], on_entry);
+    scanner.advance(result.ranges[0]);
   }
 }
 
@@ -146,12 +132,6 @@ void copy_store(const TransactionExecutor& execute, Database& database) {
 }
 
 }  // namespace
-
-store::StoreRange make_prefix_range(std::string_view prefix) {
-  store::StoreRange range{.begin_key = std::string(prefix), .end_key = std::string(prefix)};
-  ++range.end_key.back();
-  return range;
-}
 
 registry::StoreHistory read_store_history(const TransactionExecutor& execute,
                                           registry::RecordCipher& cipher) {

@@ -40,7 +40,5 @@ void read_backup(const std::filesystem::path& path,
 // Throws if the head has another format or cannot be decrypted.
 [[nodiscard]] registry::StoreHistory read_store_history(const TransactionExecutor& execute,
                                                         registry::RecordCipher& cipher);
-// Returns the range of the keys that start with `prefix`.
-[[nodiscard]] store::StoreRange make_prefix_range(std::string_view prefix);
 
 }  // namespace privacy_relay::backup

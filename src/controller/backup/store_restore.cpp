@@ -6,12 +6,14 @@
 #include <algorithm>
 #include <random>
 #include <stdexcept>
+#include <utility>
 
 #include "controller/backup/person_digests.h"
 #include "controller/backup/revision_marker.h"
 #include "controller/backup/shard_recovery.h"
 #include "controller/leases/stored_groups.h"
 #include "controller/records.pb.h"
+#include "controller/registry/key_scanner.h"
 #include "controller/registry/shard_ownership.h"
 #include "controller/registry/store_format.h"
 #include "protocol/direct_overrides.h"
@@ -53,7 +55,7 @@ class Restore {
     read_records();
     select_shards();
     skip_earlier_restore();
-    raise_term(changes_.progress.term);
+    raise_term(std::max(changes_.progress.term, std::as_const(shards_).get_moves().min_term()));
     if (needs_load_) {
       load_backup();
     }
@@ -177,6 +179,7 @@ class Restore {
       reconcile_shards(shards_, options_.fetch_other_tables());
       has_unrecorded_shards_ = shards_.serialize() != recorded_shards;
     }
+    reset_moves(shards_, history_id_);
   }
 
   void write_shards() {
@@ -253,7 +256,7 @@ class Restore {
   void load_backup() {
     write_entries({{head_.key, fmt::format("{} {:x}: load", kLoadMarker, history_id_)}},
                   {{registry::get_record_key(CreatorId{0}), registry::get_record_key(CreatorId{UINT64_MAX})},
-                   make_prefix_range(registry::kHistoryPrefix)});
+                   registry::make_prefix_range(registry::kHistoryPrefix)});
     read_backup(options_.backup_path, [this](std::vector<store::StoreTransaction::Put> entries) {
       std::erase_if(entries,
                     [this](const store::StoreTransaction::Put& entry) { return entry.key == head_.key; });
@@ -325,8 +328,8 @@ class Restore {
 
   // True if the backup was still being copied when `write` was committed.
   [[nodiscard]] bool includes_write(const wire::FaceRecord& record, const RecordedWrite& write) const {
-    return record.version() >= write.version && !record.reference().empty() && !changes_.has_diverged &&
-           !is_from_earlier_attempt(record);
+    return registry::get_record_revision(record) >= write.version && !record.reference().empty() &&
+           !changes_.has_diverged && !is_from_earlier_attempt(record);
   }
 
   // That attempt may have had fewer change records.

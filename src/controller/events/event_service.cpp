@@ -74,6 +74,10 @@ void EventService::check_open_streams() {
     }
     const CreatorId creator = *entry;
     next_checked_creator_ = CreatorId{to_integer(creator) + 1};
+    if (controller_.get_stream_records().is_foreign(creator)) {
+      reader_.value().remove_open_creator(creator);
+      continue;
+    }
     controller_.get_stream_records().load_record(
         creator, [this, lifetime = std::weak_ptr(lifetime_), creator](const wire::StreamRecord* record) {
           if (lifetime.expired() || record == nullptr || !reader_) {

@@ -140,12 +140,12 @@ void OutboxReader::add_entries(const store::StoreResult& result, std::uint64_t e
       list.emplace();
     }
     for (Event& event : *list->mutable_events()) {
-      if (revision > open_revision_ && event.type() == Event::STARTED) {
+      if (revision > open_revision_ && event.type() != Event::ENDED) {
         open_creators_.insert(CreatorId{event.creator_id()});
       } else if (revision > open_revision_) {
         open_creators_.erase(CreatorId{event.creator_id()});
       }
-      if (revision > cursor_.delivered_revision()) {
+      if (revision > cursor_.delivered_revision() && event.type() != Event::ARRIVED) {
         queue_.add_event(std::move(event));
       }
     }

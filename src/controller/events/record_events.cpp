@@ -58,6 +58,13 @@ std::string encode_record_events(const wire::FaceRecord* previous, const wire::F
     const auto decode_record = [creator](const wire::FaceRecord& stored) {
       return decode_stream_record(creator, stored.reference()).value_or(wire::StreamRecord());
     };
+    if (next.revision() != 0) {
+      // The cell that has written the record reports its changes.
+      if (get_open_stream(decode_record(next)) != StreamId{}) {
+        add_event(Event::ARRIVED, creator, {}, list);
+      }
+      continue;
+    }
     add_events(creator, decode_record(previous != nullptr ? *previous : wire::FaceRecord::default_instance()),
                decode_record(next), list);
   }

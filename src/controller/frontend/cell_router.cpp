@@ -13,12 +13,6 @@ constexpr Duration kCleanupPeriod = 250ms;
 // For each cell, so that a failed one does not use up the others' share.
 constexpr std::size_t kMaxForwardedCount = 10'000;
 
-CreatorId get_creator(const ClientRequest& request) {
-  return CreatorId{request.get_type() == MessageType::kResumeRequest
-                       ? request.ticket.creator_id()
-                       : std::visit([](const auto& proto) { return proto.creator_id(); }, request.message)};
-}
-
 void refuse_request(const ClientRequest& request, const wire::Error& error,
                     const CellAddresses* redirect = nullptr) {
   wire::PlacementResponse response = make_refusal(error);
@@ -55,7 +49,7 @@ CellId CellRouter::get_owner(CreatorId creator) const {
 }
 
 bool CellRouter::route_request(const ClientRequest& request) {
-  const CreatorId creator = get_creator(request);
+  const CreatorId creator = request.get_creator();
   const CellId owner = get_owner(creator);
   if (owner == own_cell_) {
     return false;
@@ -83,7 +77,7 @@ void CellRouter::forward_request(const ClientRequest& request, CreatorId creator
   const std::uint64_t id = request.get_type() == MessageType::kAdmitRequest ? request.get_request_id()
                                                                             : runtime_.generate_random();
   if (const auto entry = requests_.find(id);
-      entry != requests_.end() && get_creator(entry->second.request) == creator) {
+      entry != requests_.end() && entry->second.request.get_creator() == creator) {
     entry->second.request = request;
     return;
   }

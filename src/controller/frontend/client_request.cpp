@@ -36,6 +36,12 @@ std::uint64_t ClientRequest::get_request_id() const {
   return std::visit([](const auto& proto) { return proto.request_id(); }, message);
 }
 
+CreatorId ClientRequest::get_creator() const {
+  return CreatorId{get_type() == MessageType::kResumeRequest
+                       ? ticket.creator_id()
+                       : std::visit([](const auto& proto) { return proto.creator_id(); }, message)};
+}
+
 bool ClientRequest::accepts_pending() const {
   const auto* admission = std::get_if<wire::AdmitRequest>(&message);
   const auto* resume = std::get_if<wire::ResumeRequest>(&message);

@@ -37,6 +37,8 @@ struct ClientRequest {
   [[nodiscard]] MessageType get_type() const;
   [[nodiscard]] const google::protobuf::MessageLite& get_proto() const;
   [[nodiscard]] std::uint64_t get_request_id() const;
+  // Requires that it is authorized.
+  [[nodiscard]] CreatorId get_creator() const;
   [[nodiscard]] bool accepts_pending() const;
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "controller/registry/store_format.h"
 #include "protocol/codec.h"
 #include "protocol/relay_identity.h"
 
@@ -172,7 +173,8 @@ void LeaseTable::publish_record(const wire::FaceRecord& record) {
   }
   const bool follows_gap = reloading_creators_.erase(creator) > 0;
   for (auto& [session_id, subscription] : position->second) {
-    send_record(session_id, subscription, record, follows_gap ? revision_before_gap_ + 1 : record.version());
+    send_record(session_id, subscription, record,
+                follows_gap ? revision_before_gap_ + 1 : get_record_revision(record));
   }
 }
 

@@ -387,7 +387,8 @@ void ChangeLog::append_batch(std::vector<wire::FaceRecord> records,
   }
   // The condition on the head proves that the cache, against which the writes were checked, is current.
   store::StoreTransaction transaction{.conditions = {{get_head_key(), head_store_revision_}},
-                                      .puts = encode_batch(cipher_, batch)};
+                                      .puts = encode_batch(cipher_, batch),
+                                      .deletions = list_erased_keys(batch)};
   if (!events.empty()) {
     const std::string key = get_outbox_key(get_end_position(batch).revision());
     transaction.puts.push_back({key, cipher_.encrypt_value(key, events)});

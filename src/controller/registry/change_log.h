@@ -46,7 +46,7 @@ class ChangeLog {
   [[nodiscard]] std::uint64_t request_barrier();
   [[nodiscard]] bool is_barrier_complete(std::uint64_t id) const { return completed_barrier_id_ >= id; }
 
-  // Commits `records`, whose versions follow get_revision(), unless the log has advanced or a creator in
+  // Commits `records`, whose revisions follow get_revision(), unless the log has advanced or a creator in
   // `absent_creators` has a record. After an error, `on_done` gets false but the batch may still commit.
   void append_batch(std::vector<wire::FaceRecord> records, const std::vector<CreatorId>& absent_creators,
                     std::function<void(bool is_committed)> on_done);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "controller/registry/store_format.h"
 #include "protocol/stream_record.h"
 
 namespace privacy_relay::registry {
@@ -117,14 +118,14 @@ void RecordCache::fill_record(const wire::FaceRecord& record, std::uint64_t read
   // not older than that. A newer read is current if the record itself is not newer than revision_.
   Entry& entry = *entries_.at(creator);
   if (read_revision >= std::max(entry.insertion_revision, skipped_revision_) &&
-      record.version() <= revision_) {
+      get_record_revision(record) <= revision_) {
     set_record(entry, record);
   }
 }
 
 void RecordCache::apply_change(const wire::FaceRecord& record) {
   const CreatorId creator{record.creator_id()};
-  revision_ = record.version();
+  revision_ = get_record_revision(record);
   set_record(pin_entry(creator), record);
   unpin_creator(creator);
 }

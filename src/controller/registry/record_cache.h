@@ -45,7 +45,7 @@ class RecordCache {
   // Offers a record that was read at `read_revision`. It is ignored unless it is provably current.
   void fill_record(const wire::FaceRecord& record, std::uint64_t read_revision);
 
-  // Advances by one revision. Requires record.version() == get_revision() + 1.
+  // Advances to the revision of `record`, which must be the log's next one.
   void apply_change(const wire::FaceRecord& record);
   // Advances without the changes in between, which invalidates every record.
   void skip_to_revision(std::uint64_t revision);

@@ -20,6 +20,8 @@ namespace {
 constexpr Duration kTickPeriod = 50ms;
 // Writes are forwarded only to a controller that has committed a batch this recently.
 constexpr Duration kWriterIdleTimeout = 200ms;
+// While both cells are healthy, shards are frozen for a few writes.
+constexpr Duration kMaxFreezeDuration = 2s;
 constexpr std::size_t kMaxRecordsPerRequest = 256;
 // Record responses are optional, so they are dropped for a controller that has stopped reading.
 constexpr std::size_t kMaxQueuedResponseBytes = std::size_t{4} << 20U;
@@ -170,6 +172,11 @@ class Registry::Implementation : public ControllerLinks::Observer {
     if (const std::set<CreatorId>& creators = log_.get_unreadable_creators(); !creators.empty()) {
       waits.push_back(describe_unreadable_record(*creators.begin()));
     }
+    if (!frozen_shards_.empty() && runtime_.now() > freeze_time_ + kMaxFreezeDuration) {
+      waits.push_back(
+          fmt::format("a move has stalled, and the shards {} are frozen; `shards list` names the cause",
+                      fmt::join(frozen_shards_, ", ")));
+    }
     return waits;
   }
 
@@ -265,6 +272,7 @@ class Registry::Implementation : public ControllerLinks::Observer {
       waiting_requests_.emplace_back(&connection, request).second.clear_endpoint();
       return;
     }
+    relay_overrides_version_ = std::max(relay_overrides_version_, request.overrides_version());
     // A lagging controller may renew, because it confirms nothing that it lacks. It grants no first lease:
     // if it has restarted from a rolled-back store, it no longer has everything that it once confirmed.
     const bool may_be_rolled_back = request.highest_revision() > log_.get_revision() ||
@@ -332,10 +340,10 @@ class Registry::Implementation : public ControllerLinks::Observer {
 
   void publish_record(const wire::FaceRecord& record) {
     leases_.publish_record(record);
-    shards_.apply_record(record);
+    have_shards_changed_ = shards_.apply_record(record) || have_shards_changed_;
     // A record that is only loaded is older than the log's position, except for the latest write.
     const bool is_deletion = record.reference().empty() && record.version() != 0 &&
-                             record.version() == cache_.get_revision() &&
+                             get_record_revision(record) == cache_.get_revision() &&
                              !is_canary_id(CreatorId{record.creator_id()});
     if (is_deletion || is_stream_record_id(CreatorId{record.creator_id()})) {
       changed_stream_records_.push_back(CreatorId{record.creator_id()});
@@ -418,11 +426,26 @@ class Registry::Implementation : public ControllerLinks::Observer {
     if (std::exchange(have_overrides_changed_, false) && on_override_change_) {
       on_override_change_();
     }
+    if (std::exchange(have_shards_changed_, false)) {
+      handle_shard_change();
+    }
     on_stream_step_(std::exchange(changed_stream_records_, {}));
     requests_.process_requests();
     // Another controller usually has the face of a new stream, so a store outage does not delay it.
     request_records(cache_.take_new_misses());
     log_.start_read();
+  }
+
+  void handle_shard_change() {
+    std::vector<std::uint32_t> frozen_shards;
+    for (const ShardId shard : shards_.find_table()->list_shards(wire::SHARD_FROZEN)) {
+      frozen_shards.push_back(to_integer(shard));
+    }
+    if (frozen_shards != frozen_shards_) {
+      frozen_shards_ = std::move(frozen_shards);
+      freeze_time_ = runtime_.now();
+    }
+    on_shard_change_();
   }
 
   void publish_confirmation() {
@@ -503,6 +526,7 @@ class Registry::Implementation : public ControllerLinks::Observer {
   ShardOwnership shards_;
   DirectOverrides direct_overrides_;
   TimePoint relay_message_time_ = TimePoint::min();  // The last arrival from an admitted relay.
+  std::uint64_t relay_overrides_version_ = 0;        // The highest that an admitted relay has reported.
   LeaseGroups groups_;
   LeaseTable leases_;
   // The last request of each relay that is not admitted yet.
@@ -510,6 +534,10 @@ class Registry::Implementation : public ControllerLinks::Observer {
   std::optional<TimePoint> earlier_leases_end_time_;
   bool have_overrides_changed_ = false;
   std::function<void()> on_override_change_;
+  bool have_shards_changed_ = false;
+  std::function<void()> on_shard_change_ = [] {};
+  std::vector<std::uint32_t> frozen_shards_;
+  TimePoint freeze_time_;
   std::vector<CreatorId> changed_stream_records_;
   std::function<void(const std::vector<CreatorId>&)> on_stream_step_ = [](const auto&) {};
   ControllerLinks peers_;                                             // Outgoing connections.
@@ -595,8 +623,22 @@ void Registry::raise_settled_revision(std::uint64_t revision) {
   implementation_->quorum_.raise_settled_revision(revision);
 }
 
-const wire::RestoreList::Restore& Registry::get_last_restore() const {
-  return implementation_->log_.get_last_restore();
+wire::InheritedRestore Registry::get_last_restore(ShardId shard) const {
+  const ShardTable* table = find_shard_table();
+  if (table != nullptr && !table->get_moves().restores().empty()) {
+    if (const auto& inherited = table->get_moves().restores(static_cast<int>(shard));
+        inherited.is_present()) {
+      return inherited;
+    }
+  }
+  wire::InheritedRestore restore;
+  restore.set_first_stream_id(implementation_->log_.get_last_restore().first_stream_id());
+  restore.set_time_ms(implementation_->log_.get_last_restore().time_ms());
+  return restore;
+}
+
+bool Registry::was_restored() const {
+  return implementation_->log_.get_last_restore().first_stream_id() != 0;
 }
 
 void Registry::set_stream_observer(std::function<void(const std::vector<CreatorId>&)> on_step) {
@@ -620,6 +662,10 @@ bool Registry::has_relay_overrides() const {
 // A lease is no proof of that, because it outlasts the start of a partition.
 bool Registry::has_relay_overrides_until(TimePoint time) const {
   return implementation_->relay_message_time_ >= time || implementation_->groups_.is_roster_empty();
+}
+
+bool Registry::has_relay_overrides_at(std::uint64_t version) const {
+  return implementation_->relay_overrides_version_ >= version || implementation_->groups_.is_roster_empty();
 }
 
 void Registry::set_override_observer(std::function<void()> on_change) {
@@ -651,6 +697,18 @@ bool Registry::has_local_alarm() const {
          std::ranges::any_of(implementation_->peer_indices_, [this](const auto& peer) {
            return implementation_->quorum_.is_confirming(peer.second);
          });
+}
+
+bool Registry::has_alarm() const {
+  return !implementation_->get_alarm().empty();
+}
+
+void Registry::set_shard_observer(std::function<void()> on_change) {
+  implementation_->on_shard_change_ = std::move(on_change);
+}
+
+void Registry::transfer_records(RecordTransfer transfer, FaceResultCallback on_result) {
+  implementation_->get_requests().add_transfer(std::move(transfer), std::move(on_result));
 }
 
 CellId Registry::get_cell() const {

@@ -41,6 +41,15 @@ struct RegistryOptions {
   bool has_other_cells = false;  // See decode_shard_table().
 };
 
+// Records of different IDs that a move copies into the cell, with their versions. Those of a shard that is
+// not ARRIVING are ignored.
+struct RecordTransfer {
+  // Of the incoming move. Without one, the records have only their IDs, and are erased if their shard is
+  // FOREIGN.
+  std::optional<std::uint64_t> token;
+  std::vector<wire::FaceRecord> records;
+};
+
 struct RegistryStatus {
   bool is_ready = false;  // Has read the head of the log from the store, so it grants leases.
   std::string alarm;      // Not empty while the store's content is refused: rolled back or unreadable.
@@ -91,8 +100,9 @@ class Registry {
   // while, so the leader passes the value on through the store.
   [[nodiscard]] std::uint64_t get_settled_revision() const;
   void raise_settled_revision(std::uint64_t revision);
-  // Empty if the store was never restored.
-  [[nodiscard]] const wire::RestoreList::Restore& get_last_restore() const;
+  // Of the store that had the shard at that time. Empty if there was none.
+  [[nodiscard]] wire::InheritedRestore get_last_restore(ShardId shard) const;
+  [[nodiscard]] bool was_restored() const;
   // `on_step` gets the stream records that have changed or been loaded, and the faces that have been deleted,
   // whenever is_confirmed() may have changed.
   void set_stream_observer(std::function<void(const std::vector<CreatorId>& record_ids)> on_step);
@@ -107,6 +117,9 @@ class Registry {
   [[nodiscard]] bool has_relay_overrides() const;
   // True once get_direct_overrides() or the record has each direct override that succeeded before `time`.
   [[nodiscard]] bool has_relay_overrides_until(TimePoint time) const;
+  // True once those two have each direct override that succeeded before a relay applied `version` of the
+  // record.
+  [[nodiscard]] bool has_relay_overrides_at(std::uint64_t version) const;
   // Like write_face(). Every relay subscribes to the record, so the acknowledgment covers all of them.
   void write_overrides(const wire::OverrideList& list, FaceVersion expected_version,
                        FaceResultCallback on_result);
@@ -122,7 +135,12 @@ class Registry {
   void set_lease_request_observer(std::function<void(const wire::LeaseRequest&)> on_request);
   // True if this controller has an alarm while another one confirms writes.
   [[nodiscard]] bool has_local_alarm() const;
+  [[nodiscard]] bool has_alarm() const;
   [[nodiscard]] CellId get_cell() const;
+  // `on_change` runs after the table has changed, before any request continues.
+  void set_shard_observer(std::function<void()> on_change);
+  // Completes once a majority of controllers has confirmed the batch.
+  void transfer_records(RecordTransfer transfer, FaceResultCallback on_result);
   // These two are null until they have been read from the store, and may lack recent changes.
   [[nodiscard]] const ShardTable* find_shard_table() const;
   [[nodiscard]] const ShardMap* find_shard_map() const;

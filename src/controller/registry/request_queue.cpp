@@ -83,7 +83,8 @@ RequestQueue::RequestQueue(Runtime& runtime, RecordCache& cache, ChangeLog& log,
       lease_(lease),
       callbacks_(std::move(callbacks)),
       write_histogram_(metrics.add_histogram("registry_write_seconds", "Time until a write is acknowledged.",
-                                             {0.002, 0.005, 0.01, 0.025, 0.05, 0.1, 0.5, 1, 5, 10})) {
+                                             {0.002, 0.005, 0.01, 0.025, 0.05, 0.1, 0.5, 1, 5, 10})),
+      transfers_(runtime, log, shards, quorum) {
   for (const char* outcome : {"acknowledged", "conflict", "invalid", "unavailable"}) {
     write_counters_.push_back(
         &metrics.add_counter("registry_writes_total", "Face writes by outcome.", {{"outcome", outcome}}));
@@ -121,8 +122,17 @@ void RequestQueue::add_request(Kind kind, FaceWrite write, FaceResultCallback on
   callbacks_.on_ready();
 }
 
+void RequestQueue::add_transfer(RecordTransfer transfer, FaceResultCallback on_result) {
+  transfers_.add_transfer(std::move(transfer), std::move(on_result), runtime_.now() + kStoreTimeout + lease_);
+  callbacks_.on_ready();
+}
+
 void RequestQueue::process_requests() {
   const TimePoint now = runtime_.now();
+  // Transfers and other writes take turns.
+  if (!was_last_batch_transfer_) {
+    append_transfer();
+  }
   Batch batch;
   for (auto position = requests_.begin(); position != requests_.end();) {
     if (std::optional<FaceResult> result = advance_request(*position, batch, now)) {
@@ -138,8 +148,10 @@ void RequestQueue::process_requests() {
     }
   }
   if (!batch.records.empty()) {
-    append_batch(std::move(batch));
+    append_batch(std::move(batch), false);
   }
+  append_transfer();
+  transfers_.complete_transfers();
   for (Completion& completion : std::exchange(completions_, {})) {
     completion.on_result(std::move(completion.result));
   }
@@ -275,22 +287,32 @@ bool RequestQueue::await_forwarded_write(Request& request) {
 // the nodes that would remember a higher one have reported; it could not acknowledge the write earlier
 // anyway. An admission needs no acknowledgment, so it waits only for the positions of a majority of
 // controllers, which cover every acknowledged write.
-bool RequestQueue::can_append(const Request& request) const {
-  const bool has_reports = is_stream_record_id(request.write.creator) ? quorum_.has_majority_positions()
-                                                                      : quorum_.has_majority_reported();
+bool RequestQueue::can_append(CreatorId record_id) const {
+  const bool has_reports =
+      is_stream_record_id(record_id) ? quorum_.has_majority_positions() : quorum_.has_majority_reported();
   return !is_append_in_flight_ && log_.is_ready() && has_reports && !log_.has_unverified_positions() &&
          (log_.get_revision() > failed_append_revision_ ||
           log_.is_barrier_complete(failed_append_barrier_id_));
 }
 
+std::uint64_t RequestQueue::select_version(const FaceWrite& write, const Batch& batch) const {
+  const std::uint64_t previous = batch.records.empty() ? log_.get_revision() : batch.records.back().version();
+  // A delayed removal of an override must not find the version that it has read in a shard's earlier cell.
+  const std::optional<ShardTable> table = write.creator == kOverridesRecordId
+                                              ? decode_shard_table(write.reference, CellId{}, false)
+                                              : std::nullopt;
+  return std::max(previous, table ? table->get_moves().min_revision() : 0) + 1;
+}
+
 void RequestQueue::add_to_batch(const Request& request, const wire::FaceRecord* current, Batch& batch) const {
-  if (!can_append(request) || batch.records.size() >= kMaxBatchRecords ||
+  if (!can_append(request.write.creator) || batch.records.size() >= kMaxBatchRecords ||
       batch.byte_count >= kMaxBatchBytes || !batch.creators.insert(request.write.creator).second) {
     return;
   }
+  const std::uint64_t version = select_version(request.write, batch);
   wire::FaceRecord& record = batch.records.emplace_back();
   record.set_creator_id(to_integer(request.write.creator));
-  record.set_version(log_.get_revision() + batch.records.size());
+  record.set_version(version);
   record.set_reference(request.write.reference);
   record.set_is_imported(request.write.is_probably_new);
   if (current == nullptr) {
@@ -311,11 +333,21 @@ void RequestQueue::add_to_batch(const Request& request, const wire::FaceRecord* 
   batch.byte_count += record.ByteSizeLong();
 }
 
-void RequestQueue::append_batch(Batch batch) {
+void RequestQueue::append_transfer() {
+  if (can_append(kOverridesRecordId) && callbacks_.get_alarm().empty()) {
+    if (std::vector<wire::FaceRecord> records = transfers_.start_commit(); !records.empty()) {
+      append_batch({.records = std::move(records)}, true);
+    }
+  }
+}
+
+void RequestQueue::append_batch(Batch batch, bool is_transfer) {
+  was_last_batch_transfer_ = is_transfer;
   is_append_in_flight_ = true;
   log_.append_batch(std::move(batch.records), batch.absent_creators,
                     [this, revision = log_.get_revision()](bool is_committed) {
                       is_append_in_flight_ = false;
+                      transfers_.finish_commit(is_committed);
                       if (!is_committed) {
                         for (Request& request : requests_) {
                           request.can_assume_absent = false;

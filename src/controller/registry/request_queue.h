@@ -7,7 +7,7 @@
 
 #include "controller/leases/confirmation_quorum.h"
 #include "controller/registry/change_log.h"
-#include "controller/registry/shard_ownership.h"
+#include "controller/registry/transfer_queue.h"
 #include "foundation/base/metrics.h"
 #include "protocol/face_request.h"
 
@@ -43,6 +43,7 @@ class RequestQueue {
 
   // Only write.creator is used for reads and loads.
   void add_request(Kind kind, FaceWrite write, FaceResultCallback on_result);
+  void add_transfer(RecordTransfer transfer, FaceResultCallback on_result);
   // Advances every request as far as possible. The only function that invokes result callbacks.
   void process_requests();
 
@@ -78,9 +79,11 @@ class RequestQueue {
   [[nodiscard]] std::optional<FaceResult> check_acknowledgment(const Request& request) const;
   [[nodiscard]] bool await_barrier(Request& request);
   [[nodiscard]] bool await_forwarded_write(Request& request);
-  [[nodiscard]] bool can_append(const Request& request) const;
+  [[nodiscard]] bool can_append(CreatorId record_id) const;
+  [[nodiscard]] std::uint64_t select_version(const FaceWrite& write, const Batch& batch) const;
+  void append_transfer();
   void add_to_batch(const Request& request, const wire::FaceRecord* current, Batch& batch) const;
-  void append_batch(Batch batch);
+  void append_batch(Batch batch, bool is_transfer);
   void complete_request(Request& request, FaceResult result);
 
   Runtime& runtime_;
@@ -95,7 +98,9 @@ class RequestQueue {
   std::list<Request> requests_;
   absl::flat_hash_map<std::pair<CreatorId, Kind>, std::size_t> request_counts_;
   std::vector<Completion> completions_;
+  TransferQueue transfers_;
   bool is_append_in_flight_ = false;
+  bool was_last_batch_transfer_ = false;
   // After a failed append, the next one waits for a newer revision or for this barrier.
   std::uint64_t failed_append_revision_ = 0;
   std::uint64_t failed_append_barrier_id_ = 0;

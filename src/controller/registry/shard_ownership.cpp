@@ -55,21 +55,25 @@ bool ShardOwnership::apply_record(const wire::FaceRecord& record) {
     table.reset();
   }
   const bool has_changed = table && (!table_ || table->serialize() != table_->serialize());
-  table_ = std::move(table);
   if (has_changed) {
+    table_ = std::move(table);
     map_ = table_->get_map();
   }
   return has_changed;
 }
 
 bool ShardOwnership::is_current() const {
-  return table_ && cache_.find_record(kOverridesRecordId) != nullptr;
+  return table_ && refusal_.empty() && cache_.find_record(kOverridesRecordId) != nullptr;
 }
 
 std::optional<std::string> ShardOwnership::find_denial(CreatorId record_id) const {
   const ShardId shard = get_record_shard(record_id);
   if (!table_ || table_->is_served(shard)) {
     return std::nullopt;
+  }
+  if (table_->get_state(shard) == wire::SHARD_FROZEN) {
+    return fmt::format("shard {} is moving to cell {}", to_integer(shard),
+                       table_->get_moves().outgoing().peer_cell_id());
   }
   const ShardOwner owner = table_->get_owner(shard);
   if (owner.epoch == kUnassignedEpoch) {

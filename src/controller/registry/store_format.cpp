@@ -1,5 +1,6 @@
 #include "controller/registry/store_format.h"
 
+#include <absl/strings/numbers.h>
 #include <fmt/format.h>
 
 namespace privacy_relay::registry {
@@ -21,7 +22,15 @@ std::string get_log_key(std::uint64_t first_revision) {
 }
 
 std::string get_record_key(CreatorId creator) {
-  return fmt::format("registry/0/face/{:016x}", to_integer(creator));
+  return fmt::format("{}{:016x}", kRecordPrefix, to_integer(creator));
+}
+
+std::optional<CreatorId> parse_record_key(std::string_view key) {
+  std::uint64_t id = 0;
+  return key.starts_with(kRecordPrefix) &&
+                 absl::SimpleHexAtoi(std::string(key.substr(kRecordPrefix.size())), &id)
+             ? std::optional(CreatorId{id})
+             : std::nullopt;
 }
 
 std::string get_outbox_key(std::uint64_t revision) {
@@ -58,7 +67,8 @@ std::string get_initial_overrides_key() {
 
 wire::LogPosition get_end_position(const wire::LogBatch& batch) {
   wire::LogPosition position;
-  position.set_revision(batch.previous().revision() + batch.records().size());
+  position.set_revision(batch.records().empty() ? batch.previous().revision()
+                                                : get_record_revision(*batch.records().rbegin()));
   position.set_batch_id(batch.batch_id());
   position.set_history_id(batch.history_id());
   return position;
@@ -67,7 +77,9 @@ wire::LogPosition get_end_position(const wire::LogBatch& batch) {
 std::vector<store::StoreTransaction::Put> encode_batch(RecordCipher& cipher, const wire::LogBatch& batch) {
   std::vector<store::StoreTransaction::Put> puts;
   for (const wire::FaceRecord& record : batch.records()) {
-    puts.push_back(encode_value(cipher, get_record_key(CreatorId{record.creator_id()}), record));
+    if (record.version() != 0) {
+      puts.push_back(encode_value(cipher, get_record_key(CreatorId{record.creator_id()}), record));
+    }
   }
   puts.push_back(encode_value(cipher, get_log_key(batch.previous().revision() + 1), batch));
   puts.push_back({get_history_key(batch.history_id()), std::to_string(get_end_position(batch).revision())});
@@ -76,6 +88,16 @@ std::vector<store::StoreTransaction::Put> encode_batch(RecordCipher& cipher, con
   head.set_encrypted_position(encode_value(cipher, get_head_key(), get_end_position(batch)).value);
   puts.push_back({get_head_key(), head.SerializeAsString()});
   return puts;
+}
+
+std::vector<store::StoreRange> list_erased_keys(const wire::LogBatch& batch) {
+  std::vector<store::StoreRange> keys;
+  for (const wire::FaceRecord& record : batch.records()) {
+    if (record.version() == 0) {
+      keys.push_back({get_record_key(CreatorId{record.creator_id()})});
+    }
+  }
+  return keys;
 }
 
 std::optional<wire::LogPosition> decode_head(RecordCipher& cipher, const store::StoreEntry& entry,

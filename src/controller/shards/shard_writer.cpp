@@ -1,5 +1,7 @@
 #include "controller/shards/shard_writer.h"
 
+#include <fmt/format.h>
+
 namespace privacy_relay::controller {
 
 void update_shard_table(registry::Registry& registry, const ShardChange& change,
@@ -25,6 +27,38 @@ void update_shard_table(registry::Registry& registry, const ShardChange& change,
                                on_result(std::move(result));
                              }
                            });
+}
+
+ShardChange create_move_start(CellId target, std::vector<ShardId> shards, std::uint64_t move_id) {
+  return [target, shards = std::move(shards), move_id](ShardTable& table,
+                                                       wire::OverrideList&) -> std::string {
+    if (table.get_moves().has_outgoing()) {
+      return fmt::format("a move to cell {} is in progress", table.get_moves().outgoing().peer_cell_id());
+    }
+    if (table.get_moves().has_incoming()) {
+      return fmt::format("a move from cell {} is in progress", table.get_moves().incoming().peer_cell_id());
+    }
+    for (const ShardId shard : shards) {
+      if (!table.is_served(shard)) {
+        return fmt::format("the cell does not serve shard {}", to_integer(shard));
+      }
+      table.set_state(shard, wire::SHARD_LEAVING);
+    }
+    table.get_moves().mutable_outgoing()->set_peer_cell_id(to_integer(target));
+    table.get_moves().mutable_outgoing()->set_move_id(move_id);
+    table.remove_finished_moves();
+    return {};
+  };
+}
+
+ShardChange create_move_cancellation() {
+  return [](ShardTable& table, wire::OverrideList&) {
+    for (const ShardId shard : table.list_shards(wire::SHARD_LEAVING)) {
+      table.set_state(shard, wire::SHARD_SERVED);
+    }
+    table.remove_finished_moves();
+    return std::string();
+  };
 }
 
 }  // namespace privacy_relay::controller

@@ -16,4 +16,15 @@ using ShardChange = std::function<std::string(ShardTable&, wire::OverrideList&)>
 void update_shard_table(registry::Registry& registry, const ShardChange& change,
                         const FaceResultCallback& on_result);
 
+// For a move, a token or an erasure. It is never 0.
+[[nodiscard]] inline std::uint64_t generate_move_id(Runtime& runtime) {
+  return runtime.generate_random() | 1U;
+}
+
+// Starts a move of `shards`, which the cell must serve. The leader carries it out.
+[[nodiscard]] ShardChange create_move_start(CellId target, std::vector<ShardId> shards,
+                                            std::uint64_t move_id);
+// Keeps the shards of the outgoing move that are not frozen.
+[[nodiscard]] ShardChange create_move_cancellation();
+
 }  // namespace privacy_relay::controller

@@ -50,6 +50,10 @@ void EndWriter::write_end(StreamId stream) {
         end_stream(record, end, time_ms);
       },
       [this, stream](const wire::StreamRecord* record) {
+        if (!records_.is_served(CreatorId{pending_ends_.at(stream).end.creator_id()})) {
+          pending_ends_.erase(stream);  // The publisher reports it to the shard's next cell.
+          return;
+        }
         if (record == nullptr) {
           delay_end(stream);
           return;

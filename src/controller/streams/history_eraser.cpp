@@ -38,6 +38,9 @@ void HistoryEraser::erase_due_histories() {
     const CreatorId creator = due_times_.front().second;
     due_times_.pop_front();
     creators_.erase(creator);
+    if (records_.is_foreign(creator)) {
+      continue;
+    }
     if (const wire::FaceRecord* face = registry_.find_record(creator);
         face != nullptr && !face->reference().empty()) {
       continue;  // The creator has registered again.

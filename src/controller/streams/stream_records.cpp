@@ -33,7 +33,7 @@ StreamRecords::StreamRecords(const Runtime& runtime, registry::Registry& registr
 std::optional<wire::StreamRecord> StreamRecords::decode_record(CreatorId creator,
                                                                const std::string& content) const {
   std::optional<wire::StreamRecord> record = decode_stream_record(creator, content);
-  const wire::RestoreList::Restore& restore = registry_.get_last_restore();
+  const wire::InheritedRestore restore = registry_.get_last_restore(get_shard(creator));
   if (record && record->first_stream_id() < restore.first_stream_id()) {
     record->set_first_stream_id(restore.first_stream_id());
     record->set_restore_time_ms(restore.time_ms());
@@ -46,7 +46,17 @@ std::optional<wire::StreamRecord> StreamRecords::decode_record(CreatorId creator
 
 std::optional<wire::StreamRecord> StreamRecords::find_record(CreatorId creator) const {
   const wire::FaceRecord* stored = registry_.find_record(get_stream_record_id(creator));
-  return stored != nullptr ? decode_record(creator, stored->reference()) : std::nullopt;
+  return stored != nullptr && is_served(creator) ? decode_record(creator, stored->reference()) : std::nullopt;
+}
+
+bool StreamRecords::is_served(CreatorId creator) const {
+  const ShardTable* table = registry_.find_shard_table();
+  return table == nullptr || table->is_served(creator);
+}
+
+bool StreamRecords::is_foreign(CreatorId creator) const {
+  const ShardTable* table = registry_.find_shard_table();
+  return table != nullptr && table->get_state(get_shard(creator)) == wire::SHARD_FOREIGN;
 }
 
 bool StreamRecords::is_confirmed(CreatorId creator) const {

@@ -33,6 +33,10 @@ class StreamRecords {
 
   // Returns the record if it is in memory. It may lack recent changes.
   [[nodiscard]] std::optional<wire::StreamRecord> find_record(CreatorId creator) const;
+  // False if the cell is known not to serve the creator's shard. Every request then fails.
+  [[nodiscard]] bool is_served(CreatorId creator) const;
+  // True if the shard is not arriving either.
+  [[nodiscard]] bool is_foreign(CreatorId creator) const;
   // True if every relay that may show frames has the record of find_record(), or a later one.
   [[nodiscard]] bool is_confirmed(CreatorId creator) const;
 

@@ -49,8 +49,7 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
         group_peer_(runtime, relay_links, disk_id_, leases_.get_group_lease(), relay_overrides_,
                     [this] { leases_.update_expiry(); }),
         override_subscription_(faces_.subscribe(
-            kOverridesRecordId,
-            [this](const FacePointer& record) { relay_overrides_.apply_record(record->reference); })),
+            kOverridesRecordId, [this](const FacePointer& record) { apply_overrides(*record); })),
         is_session_new_(links.size()),
         accepted_grant_times_(links.size()),
         renewal_timer_(runtime.create_timer([this] { renew_leases(); })) {
@@ -101,6 +100,7 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
     wire::LeaseRequest request;
     request.set_request_time(runtime_.now().time_since_epoch().count());
     request.set_highest_revision(highest_revision_);
+    request.set_overrides_version(overrides_version_);
     request.set_controller_count(static_cast<std::uint32_t>(links_.size()));
     *request.mutable_highest_position() = highest_position_;
     *request.mutable_previous_identities() = previous_identities_;
@@ -110,6 +110,20 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
       request.set_accepted_grant_time(*time);
     }
     return request;
+  }
+
+  void request_leases() {
+    for (std::size_t index = 0; index < links_.size(); ++index) {
+      links_.send(index, MessageType::kLeaseRequest, make_lease_request(index));
+    }
+  }
+
+  void apply_overrides(const Face& record) {
+    relay_overrides_.apply_record(record.reference);
+    overrides_version_ = to_integer(record.version);
+    if (relay_overrides_.has_frozen_shards()) {
+      request_leases();
+    }
   }
 
   void renew_leases() {
@@ -123,9 +137,7 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
     renewal_timer_->arm_at(now + period);
     // A controller that is not ready ignores the request, so a relay without a lease repeats it sooner.
     if (++renewal_count_ % 2 == 0 || !has_lease) {
-      for (std::size_t index = 0; index < links_.size(); ++index) {
-        links_.send(index, MessageType::kLeaseRequest, make_lease_request(index));
-      }
+      request_leases();
     }
     group_peer_.request_leases();
     const wire::DirectOverrideStatus::Storage storage = relay_overrides_.store_direct_overrides();
@@ -274,6 +286,7 @@ class LeasedFaceDirectory : public FaceDirectory, public ControllerLinks::Observ
   RelayOverrides relay_overrides_;
   LeaseGroupPeer group_peer_;
   std::unique_ptr<FaceSubscription> override_subscription_;
+  std::uint64_t overrides_version_ = 0;
   std::uint64_t highest_revision_ = 0;
   wire::LogPosition highest_position_;
   std::uint64_t renewal_count_ = 0;

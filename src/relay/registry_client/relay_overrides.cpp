@@ -17,12 +17,6 @@ constexpr std::size_t kMaxQueuedBytes = std::size_t{1} << 20U;
 
 OverrideSet::Entries index_entries(const wire::OverrideList& list) {
   OverrideSet::Entries entries;
-  if (!list.shard_table().empty()) {
-    const std::optional<ShardTable> table = ShardTable::parse(list.shard_table());
-    for (const ShardId shard : list_all_shards()) {
-      entries.foreign_shards[to_integer(shard)] = !table || !table->is_served(shard);
-    }
-  }
   for (const wire::OverrideList::Entry& entry : list.entries()) {
     std::uint64_t creator_id = 0;
     if (entry.kind() == wire::OVERRIDE_CREATOR_BLACK && absl::SimpleAtoi(entry.target(), &creator_id)) {
@@ -54,6 +48,13 @@ void RelayOverrides::apply_record(const std::string& record) {
     return;
   }
   record_entries_ = index_entries(list);
+  if (!list.shard_table().empty()) {
+    const std::optional<ShardTable> table = ShardTable::parse(list.shard_table());
+    for (const ShardId shard : list_all_shards()) {
+      record_entries_->foreign_shards[to_integer(shard)] = !table || !table->is_served(shard);
+    }
+    has_frozen_shards_ = table && !table->list_shards(wire::SHARD_FROZEN).empty();
+  }
   direct_.remove_merged_entries(list);
   publish_entries();
 }

@@ -36,6 +36,8 @@ class RelayOverrides : private ConnectionHandler {
 
   // False until the relay has a readable record. It must then show no frame.
   [[nodiscard]] bool has_record() const { return record_entries_.has_value(); }
+  // True if a move waits until the relay has applied the record, and has reported its direct overrides.
+  [[nodiscard]] bool has_frozen_shards() const { return has_frozen_shards_; }
   [[nodiscard]] wire::DirectOverrideList get_direct_list() const { return direct_.make_list(); }
   // Like get_direct_list(), but it keeps a merged entry for as long as its creator is black. A controller may
   // lack the merged record when it admits a relay, or when this one restarts.
@@ -52,6 +54,7 @@ class RelayOverrides : private ConnectionHandler {
   wire::DirectOverrideList stored_list_;
   DirectOverrides direct_;
   std::optional<OverrideSet::Entries> record_entries_;
+  bool has_frozen_shards_ = false;
   std::vector<std::unique_ptr<Connection>> connections_;
 };
 

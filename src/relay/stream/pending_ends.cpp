@@ -32,6 +32,13 @@ void PendingEnds::add_end(const wire::StreamEnd& end) {
   links_.broadcast(MessageType::kStreamEnds, message);
 }
 
+void PendingEnds::remove_ends(const std::function<bool(CreatorId)>& should_remove) {
+  for (auto* ends : {&overdue_ends_, &new_ends_}) {
+    std::erase_if(*ends,
+                  [&](const auto& entry) { return should_remove(CreatorId{entry.second.creator_id()}); });
+  }
+}
+
 // Until it has them, the controller would send new subscribers to those streams.
 void PendingEnds::on_link_up(std::size_t controller_index) {
   wire::StreamEnds message;

@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 
+#include "foundation/base/types.h"
 #include "protocol/admission.pb.h"
 #include "protocol/controller_links.h"
 #include "relay/stream/end_file.h"
@@ -18,6 +19,8 @@ class PendingEnds : private ControllerLinks::Observer {
               std::function<void(StreamId)> on_stored);
 
   void add_end(const wire::StreamEnd& end);
+  // For the ends that the store will never accept.
+  void remove_ends(const std::function<bool(CreatorId)>& should_remove);
 
  private:
   void on_link_up(std::size_t controller_index) override;

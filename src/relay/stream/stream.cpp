@@ -41,7 +41,7 @@ Stream::Stream(RelayContext& context, const wire::Assignment& assignment, Delega
       audit_events_(context.options.audit_sink, StreamId{assignment.placement().stream_id()},
                     CreatorId{assignment.placement().creator_id()}),
       open_limiter_(kOpensPerSecond, 1, kOpenBurst, context.runtime.now()) {
-  apply_overrides();
+  pipeline_.apply_overrides();
   assign(assignment);
 }
 
@@ -117,6 +117,17 @@ void Stream::release(const wire::ReleaseStream& release) {
       evict_publisher(wire::UNKNOWN_STREAM, "has ended");
     }
     enter_phase(publisher_ == nullptr ? Phase::kReserved : phase_);
+  }
+}
+
+// A stream that is assigned before the relay learns of its shard's arrival stays.
+void Stream::apply_overrides() {
+  const bool was_foreign = pipeline_.get_permit().is_foreign();
+  pipeline_.apply_overrides();
+  if (!was_foreign && pipeline_.get_permit().is_foreign()) {
+    has_left_cell_ = true;
+    is_released_ = true;
+    enter_phase(phase_ == Phase::kActive ? Phase::kReserved : phase_);
   }
 }
 

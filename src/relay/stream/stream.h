@@ -65,7 +65,7 @@ class Stream : private FramePipeline::Delegate {
   void detach_publisher(bool has_moved);
   // Repeats the relay's state to the publisher, after RelayContext::redirect has changed.
   void update_publisher();
-  void apply_overrides() { pipeline_.apply_overrides(); }
+  void apply_overrides();
   void set_shed(bool is_shed, bool omits_payloads);
   // Numbers the publisher's standby connections. Only the newest few are kept open.
   [[nodiscard]] std::uint64_t add_standby_connection() { return ++standby_connection_count_; }
@@ -83,6 +83,8 @@ class Stream : private FramePipeline::Delegate {
   [[nodiscard]] const OutputWindow& get_window() const { return pipeline_.get_window(); }
   [[nodiscard]] const FramePipeline& get_pipeline() const { return pipeline_; }
   [[nodiscard]] bool is_released() const { return is_released_; }
+  // True once the cell has stopped serving the shard. The clients learn that from the destruction.
+  [[nodiscard]] bool has_left_cell() const { return has_left_cell_; }
   [[nodiscard]] bool has_publisher() const { return publisher_ != nullptr; }
   [[nodiscard]] bool has_face() const { return pipeline_.has_face(); }
   [[nodiscard]] bool can_open() const;
@@ -144,6 +146,7 @@ class Stream : private FramePipeline::Delegate {
   Phase phase_ = Phase::kReserved;
   bool is_released_ = false;
   bool is_terminated_ = false;
+  bool has_left_cell_ = false;
   Wait wait_ = Wait::kNothing;
   Duration wait_duration_{};
 

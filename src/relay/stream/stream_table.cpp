@@ -47,7 +47,19 @@ StreamTable::StreamTable(RelayContext& context, ControllerLinks& links, Announce
     for (auto& [id, stream] : streams_) {
       stream.apply_overrides();
     }
+    removal_timer_->arm_at(context_.runtime.now());
   });
+}
+
+void StreamTable::remove_foreign_streams() {
+  std::erase_if(streams_, [this](const auto& entry) {
+    if (entry.second.has_left_cell()) {
+      placements_.remove_placement(entry.first);
+    }
+    return entry.second.has_left_cell();
+  });
+  pending_ends_.remove_ends(
+      [this](CreatorId creator) { return context_.faces.get_overrides().is_foreign(creator); });
 }
 
 Stream* StreamTable::find_stream(StreamId stream) {

@@ -38,6 +38,7 @@ class StreamTable : private ControllerLinks::Observer, private Stream::Delegate 
                                                            const Message& message);
   void assign_stream(const wire::AssignStream& request);
   void release_stream(std::size_t controller_index, const wire::ReleaseStream& release);
+  void remove_foreign_streams();
   void report_placement(const Stream& stream);
   void send_inventory(std::size_t controller_index);
   void on_status_change(const Stream& stream) override;
@@ -53,6 +54,8 @@ class StreamTable : private ControllerLinks::Observer, private Stream::Delegate 
   PlacementReporter placements_{links_};
   std::map<StreamId, Stream> streams_;
   std::size_t redirect_batch_size_ = 0;
+  // An observer of the overrides must not end the subscription to a face.
+  std::unique_ptr<Timer> removal_timer_ = context_.runtime.create_timer([this] { remove_foreign_streams(); });
 };
 
 }  // namespace privacy_relay::relay

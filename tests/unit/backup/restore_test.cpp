@@ -479,6 +479,66 @@ TEST_F(CellRestoreTest, CellThatHasLostEverythingRegainsTheShardsThatOthersName)
             ShardTable::create_initial(kCells[0], kCells).list_shards(wire::SHARD_SERVED));
 }
 
+TEST_F(CellRestoreTest, SourceKeepsItsFrozenShardsAndErasesThoseThatHaveLeft) {
+  write_face(foreign_creator_, "face");
+  write_backup(execute_, cipher_, options_.backup_path);
+  ShardTable table = ShardTable::create_initial(kCells[0], kCells);
+  table.set_state(get_shard(CreatorId{own_creator_}), wire::SHARD_FROZEN);
+  table.get_moves().mutable_outgoing()->set_move_id(5);
+  write_table(table);
+  lose_store();
+  restore_store(execute_, cipher_, options_);
+  EXPECT_EQ(read_table().get_state(get_shard(CreatorId{own_creator_})), wire::SHARD_FROZEN);
+  EXPECT_EQ(read_table().get_moves().outgoing().move_id(), 5);
+  EXPECT_NE(read_table().get_moves().erasure_id(), 0);
+}
+
+TEST_F(CellRestoreTest, TargetAbandonsItsCopyAndNamesTheArrivedCreatorsThatItHasLost) {
+  write_table(ShardTable(kCells[0]));
+  write_backup(execute_, cipher_, options_.backup_path);
+  write_face(own_creator_, "arrived face");
+  write_face(foreign_creator_, "copied face");
+  ShardTable table = ShardTable::create_initial(kCells[0], kCells);
+  table.set_state(get_shard(CreatorId{foreign_creator_}), wire::SHARD_ARRIVING);
+  table.get_moves().mutable_incoming()->set_token(5);
+  write_table(table);
+  lose_store();
+  EXPECT_THAT(restore_store(execute_, cipher_, options_).lost_creator_ids,
+              testing::ElementsAre(own_creator_));
+  EXPECT_TRUE(read_table().is_served(CreatorId{own_creator_}));
+  EXPECT_FALSE(read_table().has_token(5));
+  EXPECT_EQ(read_table().get_state(get_shard(CreatorId{foreign_creator_})), wire::SHARD_FOREIGN);
+}
+
+TEST_F(CellRestoreTest, WithoutChangeRecordsItWaitsForACellThatIsReceivingItsShards) {
+  write_face(own_creator_, "face");
+  write_backup(execute_, cipher_, options_.backup_path);
+  lose_store();
+  options_.record_paths = {{}, {}, {}};
+  options_.accepts_incomplete_record = true;
+  options_.fetch_other_tables = [] {
+    ShardTable table(kCells[1]);
+    table.get_moves().mutable_incoming()->set_peer_cell_id(0);
+    return std::vector{table};
+  };
+  expect_refused_restore("cell 1 is receiving shards");
+}
+
+TEST_F(CellRestoreTest, RevisionsThatAMoveSkipsAreNoGapInTheChangeRecord) {
+  write_face(own_creator_, "face");
+  write_backup(execute_, cipher_, options_.backup_path);
+  for (ChangeRecord& record : records_) {
+    record.append_writes({{.creator_id = own_creator_,
+                           .version = 900,
+                           .is_deletion = true,
+                           .history_id = history_id_,
+                           .skipped_revision_count = 898}},
+                         {});
+  }
+  lose_store();
+  EXPECT_EQ(restore_store(execute_, cipher_, options_).replayed_deletion_count, 1);
+}
+
 TEST_F(CellRestoreTest, BackupOrChangeRecordOfAnotherCellIsRefused) {
   write_face(own_creator_, "face");
   write_backup(execute_, cipher_, options_.backup_path);

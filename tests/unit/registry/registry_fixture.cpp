@@ -20,6 +20,7 @@ RegistryController::RegistryController(SimulatedRuntime& runtime, MemoryStoreBac
 
 void RegistryController::kill() {
   node.kill();
+  extension.reset();
   overrides.reset();
   registry.reset();
   store.reset();
@@ -34,6 +35,7 @@ void RegistryController::start() {
   store = backend_.create_client(node, [this] { return is_store_reachable; });
   registry = std::make_unique<Registry>(node, *store, options, metrics);
   overrides = std::make_unique<controller::Overrides>(node, *store, *registry, [] {});
+  extension = create_extension ? create_extension() : nullptr;
   listener_ = node.listen(options.controller_addresses[options.controller_index],
                           [this](std::unique_ptr<Connection> connection) {
                             connection->set_handler(*this);
@@ -126,29 +128,43 @@ std::string SubscribingRelay::get_reference(CreatorId creator) const {
 }
 
 RegistryCluster::RegistryCluster(std::uint64_t seed, RegistryOptions options)
-    : network(seed), backend(network.add_node("store", Role::kStore)) {
+    : own_network(std::make_unique<SimulatedNetwork>(seed)),
+      network(*own_network),
+      backend(network.add_node("store", Role::kStore)) {
+  add_controllers(std::move(options));
+}
+
+RegistryCluster::RegistryCluster(SimulatedNetwork& shared_network, RegistryOptions options)
+    : network(shared_network),
+      host_prefix(get_cell_name(options.cell) + "-"),
+      backend(network.add_node(host_prefix + "store", Role::kStore)) {
+  add_controllers(std::move(options));
+}
+
+void RegistryCluster::add_controllers(RegistryOptions options) {
   options.controller_addresses = addresses;
   options.face_key = "test face key";
   for (std::size_t index = 0; index < addresses.size(); ++index) {
     options.controller_index = index;
     const Duration clock_offset = static_cast<int>(index) * 1000s;
     controllers.emplace_back(
-        network.add_node(fmt::format("controller-{}", index), Role::kController, clock_offset), backend,
-        options);
+        network.add_node(fmt::format("{}controller-{}", host_prefix, index), Role::kController, clock_offset),
+        backend, options);
   }
   network.run_for(100ms);
 }
 
 SubscribingRelay& RegistryCluster::add_relay(const std::vector<CreatorId>& creators) {
-  return add_relay(creators, make_directory_options(fmt::format("relay-{}", relays.size())));
+  return add_relay(creators, make_directory_options(fmt::format("{}relay-{}", host_prefix, relays.size())));
 }
 
 SubscribingRelay& RegistryCluster::start_relay(const std::vector<CreatorId>& creators,
                                                const directory::FaceDirectoryOptions& options) {
   const Duration clock_offset = static_cast<int>(relays.size() + 1) * 77s;
   SubscribingRelay& relay = relays.emplace_back(
-      network.add_node(fmt::format("relay-{}", relays.size()), Role::kRelay, clock_offset), addresses,
-      options);
+      network.add_node(fmt::format("{}relay-{}", host_prefix, relays.size()), Role::kRelay, clock_offset),
+      addresses,
+      directory::FaceDirectoryOptions{options.endpoint, options.state_file, controllers[0].options.cell});
   for (const CreatorId creator : creators) {
     relay.subscribe(creator);
   }

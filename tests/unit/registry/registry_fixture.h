@@ -38,6 +38,9 @@ class RegistryController : public ConnectionHandler {
   std::unique_ptr<store::Store> store;
   std::unique_ptr<Registry> registry;
   std::unique_ptr<controller::Overrides> overrides;
+  // Further parts of the process, which `create_extension` adds at each start.
+  std::function<std::shared_ptr<void>()> create_extension;
+  std::shared_ptr<void> extension;
 
  private:
   void on_message(Connection& connection, const Message& message) override;
@@ -101,6 +104,8 @@ class RegistryCluster {
   using PendingResult = std::shared_ptr<std::optional<FaceResult>>;
 
   explicit RegistryCluster(std::uint64_t seed = 1, RegistryOptions options = {});
+  // One cell of several. Its hosts' names start with that of the cell.
+  RegistryCluster(SimulatedNetwork& shared_network, RegistryOptions options);
 
   // Starts a relay on a new host, and returns at once.
   SubscribingRelay& start_relay(const std::vector<CreatorId>& creators,
@@ -131,13 +136,18 @@ class RegistryCluster {
                                                  controller::Overrides::Change change);
   [[nodiscard]] std::vector<store::StoreEntry> read_store_entries(const std::string& key_prefix);
 
-  SimulatedNetwork network;
+  std::unique_ptr<SimulatedNetwork> own_network;
+  SimulatedNetwork& network;
+  std::string host_prefix;
   MemoryStoreBackend backend;
-  std::vector<std::string> addresses = {"controller-0:1", "controller-1:1", "controller-2:1"};
+  std::vector<std::string> addresses = {host_prefix + "controller-0:1", host_prefix + "controller-1:1",
+                                        host_prefix + "controller-2:1"};
   std::deque<RegistryController> controllers;
   std::deque<SubscribingRelay> relays;
 
  private:
+  void add_controllers(RegistryOptions options);
+
   std::map<CreatorId, FaceVersion> versions_;
 };
 
