@@ -79,6 +79,12 @@ class CellChecker(Checker):
     def is_end_storable(self, stream, exit_time):
         return not has_overlap(self.list_cell_outages(stream.creator), stream.end_time, exit_time)
 
+    def is_end_unknown(self, stream, subscriber_exit):
+        """The known limit of P2: the publisher gave up its end while the whole cell was down."""
+        publisher_exit = stream.exits.get("publisher", {"log": ""})
+        return (subscriber_exit["code"] == 1 and "has not stored the end" in publisher_exit["log"] and
+                not self.is_end_storable(stream, publisher_exit["time"]))
+
     def is_end_unplaced(self, stream):
         return has_overlap(self.list_cell_outages(stream.creator), stream.end_time, stream.end_time)
 

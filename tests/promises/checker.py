@@ -170,6 +170,10 @@ class Checker:
             end - start > END_STORAGE_SECONDS
             for start, end in list_gaps(outages, stream.end_time, exit_time))
 
+    def is_end_unknown(self, stream, subscriber_exit):
+        """Whether the subscriber has failed because nobody knows the stream's frame count."""
+        return False
+
     def is_end_unplaced(self, stream):
         """Whether it ended without both its relays and a controller. Its publisher must then fail."""
         losses = list_placement_losses(self.history, stream, list_assignment_outages(self.history))
@@ -180,7 +184,8 @@ class Checker:
         self.counts["streams on shared connections"] += stream.admission.get("is_shared", False)
         is_cut_short = stream.disruption == "kill_publisher" or stream.has_wrong_subscription
         for client, event in stream.exits.items():
-            if is_expected_exit(stream.disruption, client, event):
+            if is_expected_exit(stream.disruption, client, event) or (
+                    client == "subscriber" and self.is_end_unknown(stream, event)):
                 is_cut_short = True
             elif "has not stored the end" in event["log"] and not self.is_end_storable(stream, event["time"]):
                 self.counts["ends that an outage kept from being confirmed"] += 1

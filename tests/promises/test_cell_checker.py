@@ -50,3 +50,11 @@ def test_requests_may_wait_only_for_their_own_cell(faulty_cell, is_violation):
     select_events(stream, "request", 1)[0]["time"] = 6
     checks = list_failed_checks(stream, create_write_events(6, 1, duration=4), pause_cell(faulty_cell))
     assert ("cell admission" in checks) == ("cell writes" in checks) == is_violation
+
+
+@pytest.mark.parametrize("faulty_cell, is_violation", [(0, False), (1, True)])
+def test_subscriber_may_fail_only_if_its_cell_could_not_store_the_end(faulty_cell, is_violation):
+    events = [*create_stream(),
+              create_event("exit", 33, stream=1, client="publisher", code=1, log="has not stored the end"),
+              create_event("exit", 80, stream=1, client="subscriber", code=1, log="no relay served stream 1")]
+    assert ("P2 order" in list_failed_checks(events, pause_cell(faulty_cell))) == is_violation
