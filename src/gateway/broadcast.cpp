@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "content/detect/compressed_payload.h"
-#include "gateway/withdrawal.h"
 
 namespace privacy_relay::gateway {
 namespace {
@@ -22,6 +21,14 @@ std::string format_log_prefix(CreatorId creator) {
   return fmt::format("creator {}: ", to_integer(creator));
 }
 
+// Returns an empty string for a normal end, as when a backend or the phone's next connection ends the stream.
+std::string describe_failure(const std::optional<wire::Error>& error) {
+  if (!error || error->code() == wire::STREAM_TERMINATED || error->code() == wire::STREAM_REPLACED) {
+    return {};
+  }
+  return fmt::format("{}: {}", wire::ErrorCode_Name(error->code()), error->description());
+}
+
 }  // namespace
 
 class Broadcast::PublisherEvents final : public PublisherHandler {
@@ -30,7 +37,7 @@ class Broadcast::PublisherEvents final : public PublisherHandler {
 
   void on_opened() override { broadcast_.handle_open(); }
   void on_finished(const std::optional<wire::Error>& error) override {
-    const std::string failure = broadcast_.handle_stream_end(error);
+    const std::string failure = describe_failure(error);
     broadcast_.publisher_.reset();
     broadcast_.end(failure);
   }
@@ -47,7 +54,7 @@ class Broadcast::SubscriptionEvents final : public SubscriptionHandler {
   // The subscription resumes from its cursor, and the frame is black if that takes too long.
   void on_protocol_violation(const OutputFrame& /*frame*/, SequenceNumber /*expected*/) override {}
   void on_finished(const std::optional<wire::Error>& error) override {
-    const std::string failure = broadcast_.handle_stream_end(error);
+    const std::string failure = describe_failure(error);
     broadcast_.subscription_.reset();
     broadcast_.end(failure);
   }
@@ -155,9 +162,6 @@ void Broadcast::handle_answer(const OutputFrame& frame) {
   const TimePoint now = context_.loop.now();
   const std::optional<BoundMask> mask = frame.black_reason ? std::nullopt : decode_mask(frame.payload.view());
   if (std::exchange(black_reason_, frame.black_reason) != frame.black_reason && frame.black_reason) {
-    if (frame.black_reason == BlackReason::kForced) {
-      withdraw_output(context_.config, options_.creator);
-    }
     spdlog::info("{}the relay answers black from frame {}: {}", format_log_prefix(options_.creator),
                  to_integer(frame.sequence), get_name(*frame.black_reason));
   }
@@ -169,17 +173,6 @@ void Broadcast::handle_answer(const OutputFrame& frame) {
     }
   }
   advance_output();
-}
-
-std::string Broadcast::handle_stream_end(const std::optional<wire::Error>& error) {
-  if (error && error->code() == wire::STREAM_TERMINATED) {
-    withdraw_output(context_.config, options_.creator);
-  }
-  // A stream that a backend or the phone's next connection has ended has not failed.
-  if (!error || error->code() == wire::STREAM_TERMINATED || error->code() == wire::STREAM_REPLACED) {
-    return {};
-  }
-  return fmt::format("{}: {}", wire::ErrorCode_Name(error->code()), error->description());
 }
 
 void Broadcast::handle_input_end(std::string failure) {  // NOLINT(performance-unnecessary-value-param)

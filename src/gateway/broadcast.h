@@ -57,8 +57,6 @@ class Broadcast {
   void handle_open();
   void publish_frame(PreparedFrame frame);
   void handle_answer(const OutputFrame& frame);
-  // Returns the failure, or an empty string.
-  [[nodiscard]] std::string handle_stream_end(const std::optional<wire::Error>& error);
   void handle_input_end(std::string failure);
   void handle_output_end(std::string failure);
   void handle_stall();

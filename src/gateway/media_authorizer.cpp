@@ -10,7 +10,6 @@
 #include "foundation/http/router.h"
 #include "foundation/security/openssl_support.h"
 #include "gateway/srt_credential.h"
-#include "gateway/withdrawal.h"
 #include "media/ingest/control_socket.h"
 #include "protocol/stream_token.h"
 
@@ -123,14 +122,11 @@ Decision authorize_viewer_side(std::string_view body, const Authorizer& tokens, 
                ? Decision(Permission{})
                : request.create_denial("only the gateway may publish to the viewers' server");
   }
-  if (auto denial = config.gateway.are_streams_public
+  // Only HlsServer, which checks the tokens itself, can reach the server's HLS socket.
+  if (auto denial = config.gateway.are_streams_public || request.get_field("protocol") == "hls"
                         ? std::nullopt
                         : tokens.find_denial(request.get_token(), Action::kSubscribe, *request.creator)) {
     return request.create_denial(std::move(*denial));
-  }
-  if (request.get_field("protocol") == "hls" && is_output_withdrawn(config, *request.creator)) {
-    return request.create_denial(
-        fmt::format("HLS pauses for {} s after a force-black or a termination", kWithdrawalDuration.count()));
   }
   return Permission{};
 }

@@ -28,6 +28,8 @@ struct Denial {
 
 using Decision = std::variant<Permission, Denial, PhoneRequest>;
 
+inline constexpr std::size_t kMaxSecretBytes = 64;
+
 // Lets the gateway's own codec processes read phones, or write for viewers.
 [[nodiscard]] std::string generate_codec_secret();
 

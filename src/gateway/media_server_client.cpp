@@ -5,7 +5,6 @@
 #include <nlohmann/json.hpp>
 
 #include "foundation/process/system_call.h"
-#include "gateway/withdrawal.h"
 
 namespace privacy_relay::gateway {
 namespace {
@@ -33,6 +32,13 @@ std::string visit_paths(MediaSide side, const HttpResult& result, const auto& on
 }
 
 }  // namespace
+
+HttpCall address_call(HttpCall call, const FileDescriptor& directory, const std::string& socket_name) {
+  // The directory's own path may exceed the 107 bytes of a socket address.
+  call.socket_path = fmt::format("/proc/self/fd/{}/{}", directory.get(), socket_name);
+  call.address = "127.0.0.1:80";  // Only for the Host header.
+  return call;
+}
 
 MediaServerClient::MediaServerClient(EventLoop& loop, const Config& config)
     : config_(config),
@@ -74,17 +80,13 @@ void MediaServerClient::add_viewer_path(CreatorId creator) {
 }
 
 void MediaServerClient::remove_viewer_path(CreatorId creator) {
-  forget_withdrawal(config_, creator);
   send_call(MediaSide::kViewers,
             {.method = "DELETE", .target = "/v3/config/paths/delete/" + get_media_path(creator)});
 }
 
 void MediaServerClient::send_call(MediaSide side, HttpCall call, std::function<void(HttpResult)> on_result) {
-  // The directory's own path may exceed the 107 bytes of a socket address.
-  call.socket_path = fmt::format("/proc/self/fd/{}/{}", directory_.get(), get_socket_name(side));
-  call.address = "127.0.0.1:80";  // Only for the Host header.
   call.timeout = kCallTimeout;
-  client_.send(std::move(call), std::move(on_result));
+  client_.send(address_call(std::move(call), directory_, get_socket_name(side)), std::move(on_result));
 }
 
 }  // namespace privacy_relay::gateway

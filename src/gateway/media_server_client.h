@@ -14,6 +14,10 @@ struct MediaServerState {
   std::set<CreatorId> viewer_paths;
 };
 
+// Returns `call`, directed to a media server's socket in `directory`.
+[[nodiscard]] HttpCall address_call(HttpCall call, const FileDescriptor& directory,
+                                    const std::string& socket_name);
+
 // The control API of both media servers. A command that fails shows in the next state, so none has a result.
 class MediaServerClient {
  public:

@@ -7,7 +7,6 @@
 #include "foundation/base/address.h"
 #include "foundation/security/keys.h"
 #include "foundation/security/tokens.h"
-#include "gateway/withdrawal.h"
 #include "media/video/codec_record.h"
 
 namespace privacy_relay::gateway {
@@ -104,11 +103,9 @@ std::string format_media_server_config(const GatewayConfig& config, MediaSide si
       {"rtmpsAddress", get_public_address(config.viewer_rtmps_port)},
       {"srt", false},
       {"hls", !is_phone_side},
-      {"hlsEncryption", true},
-      {"hlsAddress", get_public_address(config.viewer_hls_port)},
+      {"hlsAddress", fmt::format("unix://{}", kHlsSocketName)},
       // MPEG-TS segments cannot have both AAC and Opus.
       {"hlsVariant", "fmp4"},
-      {"hlsSegmentCount", kHlsSegmentCount},
       {"webrtcEncryption", true},
       {"webrtcAddress", webrtc_address},
       {"webrtcLocalUDPAddress", webrtc_address},
@@ -117,7 +114,7 @@ std::string format_media_server_config(const GatewayConfig& config, MediaSide si
       {"webrtcICEServers2", nlohmann::json::array()},
       // The server would packetize a phone's larger payloads again, which hides lost packets.
       {"udpMaxPayloadSize", 1472}};
-  for (const std::string protocol : {"rtmp", "hls", "webrtc"}) {
+  for (const std::string protocol : {"rtmp", "webrtc"}) {
     settings[protocol + "ServerCert"] = get_certificate_path(config);
     settings[protocol + "ServerKey"] = get_key_path(config.certificate_path);
   }

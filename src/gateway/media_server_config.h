@@ -19,6 +19,7 @@ enum class MediaSide : std::uint8_t { kPhones, kViewers };
 [[nodiscard]] std::filesystem::path create_media_directory(const Config& config);
 // Within that directory.
 [[nodiscard]] std::string get_socket_name(MediaSide side);
+inline constexpr std::string_view kHlsSocketName = "hls.sock";
 
 // Where the gateway leaves the secret of its encoders for the viewers' authorizer.
 [[nodiscard]] std::filesystem::path get_encoder_secret_path(const Config& config);

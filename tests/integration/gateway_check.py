@@ -21,14 +21,13 @@ from cluster import Cluster, wait_until
 from coded_clip import KEY_FRAME_SECONDS, CodedClip
 from gateway_browser import BrowserPhone, BrowserViewer
 from gateway_clients import Phone, Viewer
-from gateway_history import History, Interval, find_interval, judge_history, judge_playback
+from gateway_history import History, Interval, judge_history, judge_playback
 from gateway_support import Gateway
 from video_support import IMAGE_DIRECTORY, MODEL_DIRECTORY, YUNET_DIRECTORY
 
 FIRST_CREATOR = 42
 RELAY_COUNT, WORKER_COUNT = 2, 3
 QUARANTINE_LIMIT_SECONDS = 2
-HLS_PAUSE_SECONDS = 15  # 9 s, the 2 s of MediaMTX's refusal, and the frames that queue in a fault.
 FAULT_SECONDS = (0.3, 1, 3)
 # Until the phone's next key frame, and the gateway's first picture from it.
 RECONNECTION_SECONDS = 2 * KEY_FRAME_SECONDS + 1
@@ -119,10 +118,9 @@ class Check:
 
     def poll_playlist(self):
         """An HLS viewer has no connection, and gives up if its requests fail."""
+        playlist_uri = self.gateway.start_hls_session(FIRST_CREATOR)[-1]
         while not self.is_finished.wait(0.5):
-            is_refused = self.gateway.request_playlist(FIRST_CREATOR).status == 401
-            withdrawals = self.histories[FIRST_CREATOR].withdrawals
-            if is_refused and not find_interval(withdrawals, time.monotonic(), after=HLS_PAUSE_SECONDS):
+            if self.gateway.request_hls(playlist_uri, FIRST_CREATOR).status != 200:
                 self.violations.append("an HLS viewer was refused")
 
     def judge_histories(self):
@@ -188,7 +186,7 @@ class Check:
 
     @contextlib.contextmanager
     def force_black(self, creator):
-        with self.record_interval("outages", [creator]), self.record_interval("withdrawals", [creator]):
+        with self.record_interval("outages", [creator]):
             self.cluster.run_command("admin", "force-black", creator)
             with self.record_interval("forced_black", [creator]):
                 yield

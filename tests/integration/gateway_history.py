@@ -41,7 +41,6 @@ class History:
     corruptions: list = field(default_factory=list)  # The phone sent malformed frames.
     restarts: list = field(default_factory=list)  # From when the phone's next connection can succeed.
     forced_black: list = field(default_factory=list)  # From the acknowledgment to the request that undoes it.
-    withdrawals: list = field(default_factory=list)  # From the request of a force-black to its undoing.
     deleted_face: list = field(default_factory=list)  # Like forced_black.
 
 

@@ -130,10 +130,16 @@ class Gateway:
         wait_until(lambda: path.exists() and path.stat().st_size > 0, description=f"the recording {name}")
         return Viewer(viewer, path)
 
-    def request_playlist(self, creator=42):
-        address = f"127.0.0.1:{self.config['viewer_hls_port']}"
-        path = self.format_watch_url(creator, protocol="hls").partition(address)[2]
-        return self.cluster.send_request(address, "GET", path, timeout=60)
+    def request_hls(self, file_name, creator=42):
+        """`file_name` includes the query."""
+        return self.cluster.send_request(f"127.0.0.1:{self.config['viewer_hls_port']}", "GET",
+                                         f"/live/{creator}/{file_name}", timeout=60)
+
+    def start_hls_session(self, creator=42):
+        """Return the URIs of the media playlists. That of the video is last."""
+        response = self.request_hls(f"index.m3u8?token={self.cluster.issue_token('subscribe', creator)}", creator)
+        assert response.status == 200, response
+        return list_uris(response.body)
 
     def count_frames(self, outcome):
         return self.node.get_metric("gateway_frames_total", outcome=outcome)
@@ -178,6 +184,10 @@ class Viewer:
         assert self.process.poll() is None, "the viewer was disconnected"
         self.process.terminate()
         self.process.wait(10)
+
+
+def list_uris(playlist):
+    return re.findall(r'(?m)(?:URI="|^)([^#"\n]+)', playlist.decode())
 
 
 def write_scene_clip(path, encoder="libx264"):

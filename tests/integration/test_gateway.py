@@ -11,8 +11,8 @@ import numpy
 import pytest
 
 from cluster import wait_until
-from gateway_support import (FRAME_RATE, Gateway, read_loud_times, read_pictures, requires_mediamtx,
-                             write_scene_clip)
+from gateway_support import (FRAME_RATE, Gateway, list_uris, read_loud_times, read_pictures,
+                             requires_mediamtx, write_scene_clip)
 from video_support import (IMAGE_DIRECTORY, MODEL_DIRECTORY, YUNET_DIRECTORY, probe_video, requires_yunet,
                            run_ffmpeg)
 
@@ -246,24 +246,46 @@ def test_full_gateway_drains_to_a_second_one(start_cluster, clip_path):
     second_gateway.start_viewer("viewer.ts").stop()
 
 
-def test_earlier_segments_are_withheld_after_a_force_black_and_a_termination(start_cluster, clip_path):
-    gateway = Gateway(start_cluster)
+def download_hls_track(gateway, playlist_uri, path):
+    """Write every segment that the playlist has now."""
+    responses = [gateway.request_hls(uri) for uri in list_uris(gateway.request_hls(playlist_uri).body)]
+    assert len(responses) >= 3 and responses[0].status == responses[-1].status == 200
+    path.write_bytes(b"".join(response.body for response in responses if response.status == 200))
+    return path
+
+
+def test_new_hls_viewer_gets_nothing_from_before_its_connection(start_cluster, clip_path, tmp_path):
+    gateway = Gateway(start_cluster, "sound = true", model_directory=MODEL_DIRECTORY)
+    gateway.cluster.run_command("face", "register", "--creator", 42, IMAGE_DIRECTORY / "collins.jpg")
     # Without -re the phone sends as fast as it can.
     start_time = time.monotonic()
     phone = gateway.admit_phone(lambda: gateway.start_ffmpeg(
         "-stream_loop", -1, "-i", clip_path, "-c", "copy", "-f", "flv", gateway.format_push_url()))
     gateway.wait_for_frames(1)
-    assert gateway.request_playlist().status == 200
     viewer = gateway.start_viewer("viewer.ts")
+    old_sound_uri, *_, old_video_uri = gateway.start_hls_session()
+    wait_until(lambda: any(picture.shows_creator for picture in read_pictures(
+        download_hls_track(gateway, old_video_uri, tmp_path / "old.mp4"))), 60, "the creator")
+    assert len(read_loud_times(download_hls_track(gateway, old_sound_uri, tmp_path / "old.m4a"))) > 1000
+    old_name = list_uris(gateway.request_hls(old_video_uri).body)[-1].partition("?")[0]
+
+    # The gateway cannot learn of this force-black, nor of a deleted face or a revoked guest.
+    gateway.node.set_partitioned(True)
     gateway.cluster.run_command("admin", "force-black", 42)
-    gateway.wait_for_log(": forced")
-    assert gateway.request_playlist().status == 401
-    wait_until(lambda: gateway.request_playlist().status == 200, 30)
+    sound_uri, *_, video_uri = gateway.start_hls_session()
+    assert all(picture.is_black
+               for picture in read_pictures(download_hls_track(gateway, video_uri, tmp_path / "new.mp4")))
+    assert len(read_loud_times(download_hls_track(gateway, sound_uri, tmp_path / "new.m4a"))) == 0
+    query = video_uri.partition("?")[2]
+    response = gateway.request_hls(f"{old_name}?{query}")
+    assert response.status == 404 and b"not part of this session" in response.body
+    assert gateway.request_hls(f"{old_name}?{query.partition('&')[2]}").status == 403
+    assert gateway.request_hls(video_uri.partition("&")[0]).status == 401
     viewer.stop()
     # A phone may be 15 s ahead of real time.
     assert float(probe_video(viewer.path)["format"]["duration"]) < time.monotonic() - start_time + 16
 
+    gateway.node.set_partitioned(False)
     gateway.cluster.run_command("stream", "end", "--creator", 42)
     assert phone.wait(20) != 0
-    assert gateway.request_playlist().status == 401
     assert gateway.node.get_metric("gateway_failed_streams_total") == 0

@@ -13,6 +13,7 @@
 #include "foundation/process/core_dumps.h"
 #include "foundation/security/keys.h"
 #include "gateway/gateway.h"
+#include "gateway/hls_server.h"
 
 namespace privacy_relay {
 namespace {
@@ -56,21 +57,26 @@ void run_gateway(const GatewayNodeFlags& flags) {
   });
 }
 
-// MediaMTX asks for each request of an HLS viewer. In the gateway, that would delay frames and fail with it.
+// In the gateway, the viewers' requests would delay frames and fail with it.
 void run_viewer_authorizer(const std::filesystem::path& config_path) {
-  constexpr std::size_t kMaxSecretBytes = 64;
   const Config config = load_video_config(config_path);
   Node node({.role = Role::kGateway,
              .name = "viewer-authorizer",
              .key_directory = config.key_directory,
              .http_listen_address = gateway::get_authorization_address(config.gateway, MediaSide::kViewers)});
   TokenAuthority tokens(config.key_directory, {Action::kSubscribe});
-  node.set_secret_reload([&] { tokens.reload_keys(); });
+  const auto public_context = std::make_shared<TlsContext>(gateway::get_certificate_path(config.gateway));
+  EventLoop hls_loop(public_context);
+  const gateway::HlsServer hls_server(hls_loop, config, tokens);
+  node.set_secret_reload([&] {
+    tokens.reload_keys();
+    public_context->reload();
+  });
   node.set_readiness_check([] { return true; });
   node.get_http_server().add_route(
       "POST", std::string(gateway::kAuthorizationPath), [&](const HttpRequest& request) {
         const gateway::Decision decision = gateway::authorize_viewer_side(request.body, tokens, config, [&] {
-          return read_file(gateway::get_encoder_secret_path(config), kMaxSecretBytes);
+          return read_file(gateway::get_encoder_secret_path(config), gateway::kMaxSecretBytes);
         });
         if (const auto* denial = std::get_if<gateway::Denial>(&decision)) {
           spdlog::warn("refused {}: {}", denial->client, denial->cause);
@@ -78,6 +84,10 @@ void run_viewer_authorizer(const std::filesystem::path& config_path) {
         }
         return HttpResponse{.body = "{}"};
       });
+  const std::jthread hls_thread([&hls_loop](const std::stop_token& stop_token) {
+    const std::stop_callback stop_loop(stop_token, [&hls_loop] { hls_loop.stop(); });
+    hls_loop.run();
+  });
   node.run();
 }
 
@@ -128,7 +138,8 @@ void add_media_server_command(CLI::App& app) {
 
 void add_viewer_authorizer_command(CLI::App& app) {
   const auto config_path = std::make_shared<std::filesystem::path>();
-  CLI::App* command = app.add_subcommand("viewer-authorizer", "Check the tokens of a gateway's viewers");
+  CLI::App* command =
+      app.add_subcommand("viewer-authorizer", "Check the tokens of a gateway's viewers, and serve HLS");
   add_config_flag(*command, *config_path);
   command->callback([config_path] { run_viewer_authorizer(*config_path); });
 }

@@ -136,6 +136,23 @@ struct TlsContext::Credentials {
         "configure TLS");
   }
 
+  void configure_public_context(const CertificatePaths& paths) {
+    context.reset(SSL_CTX_new(TLS_server_method()));  // The cipher provider supports only TLS 1.3.
+    SSL_CTX* target = context.get();
+    check_openssl(target != nullptr, "create a TLS context");
+    SSL_CTX_set_session_cache_mode(target, SSL_SESS_CACHE_OFF);
+    SSL_CTX_set_mode(target, SSL_MODE_RELEASE_BUFFERS);
+    SSL_CTX_set_options(target, SSL_OP_NO_RENEGOTIATION);
+    check_openssl(SSL_CTX_set_min_proto_version(target, TLS1_2_VERSION) == 1 &&
+                      SSL_CTX_set_cipher_list(target, "ECDHE+AESGCM") == 1 &&
+                      SSL_CTX_set_ciphersuites(target, kCipherSuites) == 1 &&
+                      SSL_CTX_set_num_tickets(target, 0) == 1 &&
+                      SSL_CTX_use_certificate_chain_file(target, paths.certificate.c_str()) == 1 &&
+                      SSL_CTX_use_PrivateKey(target, read_private_key(paths.private_key).get()) == 1 &&
+                      SSL_CTX_check_private_key(target) == 1,
+                  fmt::format("use {} with {}", paths.private_key.string(), paths.certificate.string()));
+  }
+
   [[nodiscard]] SslPointer create_session(SSL_verify_cb verify_peer) const {
     SslPointer session(SSL_new(get_thread_context()));
     check_openssl(session != nullptr, "create a TLS session");
@@ -180,9 +197,21 @@ TlsContext::TlsContext(const std::filesystem::path& key_directory, Role role,
   reload();
 }
 
+TlsContext::TlsContext(const std::filesystem::path& chain_path) : role_(Role::kClient) {
+  paths_.certificate = chain_path;
+  paths_.private_key = get_key_path(chain_path);
+  reload();
+}
+
 void TlsContext::reload() {
   auto credentials = std::make_shared<Credentials>();
   check_openssl(credentials->context != nullptr, "create a TLS context");
+  if (is_public()) {
+    credentials->configure_public_context(paths_);
+    const std::lock_guard lock(mutex_);
+    credentials_ = std::move(credentials);
+    return;
+  }
   const TrustBundle bundle(paths_.authority);
   credentials->authorities = bundle.create_store();
   credentials->bundle_pem = bundle.format_pem();
@@ -208,6 +237,9 @@ void TlsContext::reload() {
 SslPointer TlsContext::create_server_session(InvalidCertificatePolicy policy) const {
   SslPointer session = get_credentials()->create_session(
       policy == InvalidCertificatePolicy::kRefuse ? verify_not_revoked : accept_any_certificate);
+  if (is_public()) {
+    SSL_set_verify(session.get(), SSL_VERIFY_NONE, nullptr);
+  }
   SSL_set_accept_state(session.get());
   return session;
 }

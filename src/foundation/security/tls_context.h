@@ -30,6 +30,9 @@ class TlsContext {
   // If is_cell_role(role), the certificate must be of `cell`.
   TlsContext(const std::filesystem::path& key_directory, Role role,
              const std::filesystem::path& certificate_path = {}, CellId cell = {});
+  // For a server of the public, with the certificate chain at `chain_path` from any CA. It permits TLS 1.2,
+  // asks for no client certificate, and cannot be a client.
+  explicit TlsContext(const std::filesystem::path& chain_path);
 
   // Reads the files again. If they are invalid it throws
   // std::runtime_error, and the previous certificate stays in use.
@@ -65,6 +68,7 @@ class TlsContext {
   struct Credentials;
   struct DomainBinding;
   [[nodiscard]] std::shared_ptr<const Credentials> get_credentials() const;
+  [[nodiscard]] bool is_public() const { return paths_.authority.empty(); }
 
   CertificatePaths paths_;
   Role role_;
