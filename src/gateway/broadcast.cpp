@@ -133,6 +133,7 @@ void Broadcast::start_media(int input_descriptor) {
                      context_.loop.generate_random()},
         context_.embedders,
         InputStage::Callbacks{bind_to_loop(&Broadcast::publish_frame),
+                              [&frames = context_.dropped_frames] { frames.Increment(); },
                               bind_to_loop(&Broadcast::handle_input_end)});
     stall_timer_->arm_at(context_.loop.now() + kPictureTimeout);
     enter_phase(Phase::kReading);

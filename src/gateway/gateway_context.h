@@ -17,6 +17,7 @@ struct GatewayContext {
         tokens(token_authority),
         verified_frames(add_frame_counter(metrics, "verified")),
         black_frames(add_frame_counter(metrics, "black")),
+        dropped_frames(add_frame_counter(metrics, "dropped")),
         mask_delay(metrics.add_histogram("gateway_mask_delay_seconds",
                                          "Time from the publication of a thumbnail to its verified mask.",
                                          {0.01, 0.02, 0.03, 0.04, 0.06, 0.08, 0.1, 0.12, 0.14})),
@@ -33,6 +34,7 @@ struct GatewayContext {
   const TokenAuthority& tokens;
   prometheus::Counter& verified_frames;
   prometheus::Counter& black_frames;
+  prometheus::Counter& dropped_frames;
   prometheus::Histogram& mask_delay;
   prometheus::Counter& thumbnail_bytes;
   EmbedderPool embedders{config};
@@ -42,7 +44,7 @@ struct GatewayContext {
 
  private:
   static prometheus::Counter& add_frame_counter(const Metrics& metrics, const std::string& outcome) {
-    return metrics.add_counter("gateway_frames_total", "Frames passed to encoders.", {{"outcome", outcome}});
+    return metrics.add_counter("gateway_frames_total", "Decoded frames.", {{"outcome", outcome}});
   }
 };
 

@@ -114,7 +114,9 @@ void InputStage::read_frames(EmbedderPool& embedders) {
         if (!parse_picture_header(record->bytes)) {
           throw std::runtime_error("the decoder has written an invalid picture");
         }
-        pacer.push_frame(Buffer::copy_from(record->bytes));
+        if (pacer.push_frame(Buffer::copy_from(record->bytes))) {
+          callbacks_.on_drop();
+        }
       } else if (config_.gateway.is_sound_enabled) {
         sound.add_piece(std::move(*record));
       }

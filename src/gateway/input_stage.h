@@ -40,9 +40,10 @@ class EmbedderPool {
 // One stream's decoder process, and the thread that paces its pictures and builds their thumbnails.
 class InputStage {
  public:
-  // Both run on the stage's thread. `on_end` is the last, and gets the cause of a failure or an empty string.
+  // All run on the stage's thread. `on_end` is the last, and gets the cause of a failure or an empty string.
   struct Callbacks {
     std::function<void(PreparedFrame)> on_frame;
+    std::function<void()> on_drop;  // Of a picture that has waited too long.
     std::function<void(std::string)> on_end;
   };
 

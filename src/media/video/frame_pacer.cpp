@@ -45,11 +45,13 @@ TimePoint FramePacer::get_due_time(const Buffer& frame, TimePoint now) const {
                   now - kMaxCatchUp);
 }
 
-void FramePacer::push_frame(Buffer frame) {
-  if (std::ssize(frames_) * frame_duration_ > kMaxLiveBacklog) {
+bool FramePacer::push_frame(Buffer frame) {
+  const bool has_backlog = std::ssize(frames_) * frame_duration_ > kMaxLiveBacklog;
+  if (has_backlog) {
     frames_.pop_front();
   }
   frames_.push_back(std::move(frame));
+  return has_backlog;
 }
 
 std::optional<Buffer> FramePacer::pop_frame(TimePoint now) {

@@ -18,7 +18,8 @@ class FramePacer {
 
   [[nodiscard]] bool is_empty() const { return frames_.empty(); }
   [[nodiscard]] bool is_full(TimePoint now) const;
-  void push_frame(Buffer frame);
+  // Returns true if it has dropped the oldest frame.
+  bool push_frame(Buffer frame);
   // Returns the next frame if it is due. Otherwise, call it again at get_retry_time(). Requires a frame.
   [[nodiscard]] std::optional<Buffer> pop_frame(TimePoint now);
   [[nodiscard]] TimePoint get_retry_time() const { return retry_time_; }
