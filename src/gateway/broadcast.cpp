@@ -113,15 +113,29 @@ void Broadcast::handle_open() {
   subscription_ = context_.subscriber.subscribe(
       {.creator = options_.creator, .first_sequence = SequenceNumber{}, .placement = placement},
       *subscription_events_);
+  enter_phase(Phase::kAdmitted);
+}
+
+void Broadcast::start_output(std::unique_ptr<OutputStage> previous) {
+  output_ = std::move(previous);
   try {
-    // The process loads its libraries while the phone starts to send.
-    output_ = std::make_unique<OutputStage>(
-        CodecEndpoint{options_.output_url, format_log_prefix(options_.creator)},
-        context_.config.gateway.is_sound_enabled, bind_to_loop(&Broadcast::handle_output_end));
-    enter_phase(Phase::kAdmitted);
+    while (!output_ || !output_->set_end_callback(bind_to_loop(&Broadcast::handle_output_end))) {
+      output_ = std::make_unique<OutputStage>(
+          CodecEndpoint{options_.output_url, format_log_prefix(options_.creator)},
+          context_.config.gateway.is_sound_enabled);
+    }
   } catch (const std::runtime_error& error) {
+    output_.reset();
     end(error.what());
   }
+}
+
+std::unique_ptr<OutputStage> Broadcast::release_output() {
+  if (!output_ || !failure_.empty()) {
+    return nullptr;
+  }
+  output_->set_end_callback(nullptr);
+  return std::move(output_);
 }
 
 void Broadcast::start_media(int input_descriptor) {
@@ -145,6 +159,14 @@ void Broadcast::start_media(int input_descriptor) {
 void Broadcast::publish_frame(PreparedFrame frame) {
   if (phase_ == Phase::kReading) {
     enter_phase(Phase::kConfirming);
+  }
+  // Within a stream, the encoder scales each picture to the size of the first.
+  if (phase_ == Phase::kLive && !std::exchange(has_published_, true)) {
+    const PictureSize size = parse_picture_header(frame.source.picture).value().size;
+    while (phase_ == Phase::kLive && !output_->select_size(size)) {
+      release_output().reset();
+      start_output(nullptr);
+    }
   }
   if (phase_ != Phase::kLive) {
     return;
@@ -189,7 +211,7 @@ void Broadcast::handle_output_end(std::string failure) {  // NOLINT(performance-
 void Broadcast::handle_stall() {
   if (phase_ < Phase::kEnding) {
     end(fmt::format("the decoder has written no picture for {} s", kPictureTimeout / 1s));
-  } else if (output_) {
+  } else if (output_ && !failure_.empty()) {
     output_->stop();
   }
 }
@@ -219,7 +241,7 @@ void Broadcast::advance_output() {
   }
   if (const std::optional<TimePoint> deadline = gate_ ? gate_->get_next_deadline() : std::nullopt) {
     deadline_timer_->arm_at(*deadline);
-  } else if (phase_ == Phase::kEnding && output_) {
+  } else if (phase_ == Phase::kEnding && output_ && !failure_.empty()) {
     output_->finish();
   } else if (phase_ == Phase::kEnding && !input_ && !publisher_) {
     enter_phase(Phase::kEnded);

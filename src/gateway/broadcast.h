@@ -19,7 +19,7 @@ class Broadcast {
  public:
   enum class Phase : std::uint8_t {
     kAdmitting,
-    kAdmitted,    // A relay has accepted the stream, which waits for start_media().
+    kAdmitted,    // A relay has accepted the stream, which waits for start_output() and start_media().
     kReading,     // The decoder has no picture yet.
     kConfirming,  // Pictures are discarded until confirm_input().
     kLive,
@@ -33,6 +33,10 @@ class Broadcast {
   Broadcast& operator=(const Broadcast&) = delete;
   ~Broadcast();
 
+  // Continues `previous`, or starts an encoder if that is null or has ended. Requires Phase::kAdmitted.
+  void start_output(std::unique_ptr<OutputStage> previous);
+  // Returns null after a failure. Frames that are still in flight are discarded.
+  [[nodiscard]] std::unique_ptr<OutputStage> release_output();
   // Starts the decoder, with `input_descriptor` as its standard input unless that is -1. Requires
   // Phase::kAdmitted, and that the input's URL can be read.
   void start_media(int input_descriptor);
@@ -70,6 +74,7 @@ class Broadcast {
   Phase phase_ = Phase::kAdmitting;
   std::string failure_;
   StreamId stream_{};
+  bool has_published_ = false;
   std::optional<BlackReason> black_reason_;  // Of the latest answer.
   std::shared_ptr<Broadcast*> self_ = std::make_shared<Broadcast*>(this);
   std::optional<MaskGate> gate_;

@@ -155,17 +155,11 @@ void Gateway::handle_phase_change(Session& session) {
   const std::string name = fmt::format("stream {} of creator {}", to_integer(broadcast.get_stream()),
                                        to_integer(session.phone.creator));
   if (phase == Phase::kAdmitted) {
-    for (const Session& other : sessions_) {
-      if (&other != &session && other.phone.creator == session.phone.creator) {
-        other.broadcast->end("");
-        // If it has not sent yet, it could still take the path from this one.
-        if (other.is_whip) {
-          media_servers_.disconnect_phone(other.phone.connection_id);
-        }
-      }
+    replace_predecessors(session);
+    if (session.reply) {
+      spdlog::info("admitted {}", name);
+      std::exchange(session.reply, nullptr)({Answer::kAccepted});
     }
-    spdlog::info("admitted {}", name);
-    std::exchange(session.reply, nullptr)({Answer::kAccepted});
   } else if (phase == Phase::kConfirming && !session.is_whip) {
     broadcast.confirm_input();  // The decoder reads the connection itself.
   } else if (phase == Phase::kLive) {
@@ -183,11 +177,32 @@ void Gateway::handle_phase_change(Session& session) {
   } else if (phase == Phase::kEnding) {
     failed_streams_.Increment();
     spdlog::error("{} has failed: {}", name, broadcast.get_failure());
+  } else if (auto output = phase == Phase::kEnded ? broadcast.release_output() : nullptr) {
+    idle_outputs_[session.phone.creator] = std::move(output);
   }
   if (phase > Phase::kAdmitted) {
     session.input.reset();
   }
   poll_timer_->arm_at(context_.loop.now());
+}
+
+void Gateway::replace_predecessors(Session& session) {
+  std::unique_ptr<OutputStage> output = std::move(idle_outputs_[session.phone.creator]);
+  idle_outputs_.erase(session.phone.creator);
+  for (const Session& other : sessions_) {
+    if (&other != &session && other.phone.creator == session.phone.creator) {
+      other.broadcast->end("");
+      if (std::unique_ptr<OutputStage> released = other.broadcast->release_output()) {
+        output = std::move(released);
+      }
+      // If it has not sent yet, it could still take the path from this one.
+      if (other.is_whip) {
+        media_servers_.disconnect_phone(other.phone.connection_id);
+      }
+    }
+  }
+  // A new process loads its libraries while the phone starts to send.
+  session.broadcast->start_output(std::move(output));
 }
 
 void Gateway::poll_media_servers() {
@@ -295,6 +310,9 @@ void Gateway::reconcile_viewer_paths(const MediaServerState& state) {
       media_servers_.add_viewer_path(session.phone.creator);
     }
   }
+  std::erase_if(idle_outputs_, [&](const auto& entry) {
+    return !expiries.contains(entry.first) || now > expiries.at(entry.first);
+  });
   for (const auto& [creator, expiry] : expiries) {
     if (now > expiry) {
       media_servers_.remove_viewer_path(creator);

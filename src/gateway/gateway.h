@@ -62,6 +62,7 @@ class Gateway {
   [[nodiscard]] StreamCounts count_streams() const;
   void refuse_phone(CreatorId creator, const std::string& cause, const Reply& reply);
   void handle_phase_change(Session& session);
+  void replace_predecessors(Session& session);
   void poll_media_servers();
   void measure_load();
   void advance_drain(bool has_whip_phones);
@@ -84,7 +85,8 @@ class Gateway {
   HttpServer authorization_server_;
   IngestProcess ingest_;
   std::list<Session> sessions_;
-  std::map<std::string, Successor> successors_;  // By connection ID.
+  std::map<CreatorId, std::unique_ptr<OutputStage>> idle_outputs_;  // Until their paths are removed.
+  std::map<std::string, Successor> successors_;                     // By connection ID.
   std::unique_ptr<Timer> poll_timer_;
   bool is_polling_ = false;
   std::function<void()> on_drained_;

@@ -10,16 +10,25 @@ constexpr std::size_t kMaxQueuedFrameCount = 90;
 
 }  // namespace
 
-OutputStage::OutputStage(const CodecEndpoint& endpoint, bool has_sound,
-                         std::function<void(std::string)> on_end)
-    : encoder_(CodecProcess::start_gateway_encoder(endpoint, has_sound)),
-      thread_([this, on_end = std::move(on_end)] {
+OutputStage::OutputStage(const CodecEndpoint& endpoint, bool has_sound)
+    : encoder_(CodecProcess::start_gateway_encoder(endpoint, has_sound)), thread_([this] {
         for (std::optional<EncoderInput> frame = pop_frame();
              frame && frame->write_to_encoder(encoder_->get_descriptor(), read_boot_clock());) {
           frame = pop_frame();
         }
-        on_end(encoder_->describe_failure("encoder"));
+        const std::string failure = encoder_->describe_failure("encoder");
+        const std::lock_guard lock(mutex_);
+        has_ended_ = true;
+        if (on_end_) {
+          on_end_(failure);
+        }
       }) {}
+
+bool OutputStage::set_end_callback(std::function<void(std::string)> on_end) {
+  const std::lock_guard lock(mutex_);
+  on_end_ = std::move(on_end);
+  return !has_ended_;
+}
 
 bool OutputStage::push_frame(EncoderInput frame) {
   const std::lock_guard lock(mutex_);

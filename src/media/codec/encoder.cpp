@@ -134,7 +134,7 @@ void Encoder::open_track(Track& track, LibavOptions options) {
                "configure the output");
 }
 
-void Encoder::encode_picture(ByteView picture) {
+void Encoder::encode_picture(ByteView picture, std::chrono::microseconds timestamp) {
   const PictureHeader header = parse_picture_header(picture).value();
   AVFrame& frame = *video_.frame;
   check_status(av_frame_make_writable(&frame), "allocate a frame");
@@ -148,17 +148,27 @@ void Encoder::encode_picture(ByteView picture) {
     fill_picture(canvas, kBlack);
   }
   scale_picture(view_picture(picture), canvas.crop(fit_box(header.size, canvas.get_size())));
-  frame.pts = av_rescale_q(header.timestamp.count(), kMicrosecondTimeBase, kEncoderTimeBase);
+  frame.pts = av_rescale_q(timestamp.count(), kMicrosecondTimeBase, kEncoderTimeBase);
   // The encoder's own period counts frames, and a live input may be far below its nominal rate.
   frame.pict_type = AV_PICTURE_TYPE_NONE;
-  if (header.timestamp + header.duration / 2 >= next_key_frame_time_) {
+  if (timestamp + header.duration / 2 >= next_key_frame_time_) {
     frame.pict_type = AV_PICTURE_TYPE_I;
-    next_key_frame_time_ = header.timestamp + kKeyFramePeriod;
+    next_key_frame_time_ = timestamp + kKeyFramePeriod;
   }
   encode_frame(video_, &frame);
   for (AudioTrack& track : audio_tracks_) {
-    track.sound.advance_to_picture(header.timestamp);
+    track.sound.advance_to_picture(timestamp);
     encode_sound(track);
+  }
+  write_packets();
+}
+
+void Encoder::encode_opus_silence(std::chrono::microseconds timestamp) {
+  for (AudioTrack& track : audio_tracks_) {
+    if (track.encoder->codec_id == AV_CODEC_ID_OPUS) {
+      track.sound.add_silence_until(SoundBuffer::to_position(timestamp));
+      encode_sound(track);
+    }
   }
   write_packets();
 }

@@ -23,10 +23,12 @@ class Encoder {
   Encoder(const std::string& url, const PictureHeader& header, const std::string& ca_path = {},
           AudioTracks audio_tracks = AudioTracks::kAacForRtmp);
 
-  // `picture` must be valid, with a timestamp at least 1 ms after the previous one.
-  void encode_picture(ByteView picture);
+  // `picture` must be valid, and `timestamp` at least 1 ms after the previous one.
+  void encode_picture(ByteView picture, std::chrono::microseconds timestamp);
   // The next picture writes the sound.
   void add_sound(std::chrono::microseconds timestamp, std::span<const std::int16_t> samples);
+  // Writes the Opus track up to `timestamp`, which discards its later sound for that time.
+  void encode_opus_silence(std::chrono::microseconds timestamp);
   void finish();
 
  private:

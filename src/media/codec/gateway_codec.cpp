@@ -6,15 +6,15 @@ extern "C" {
 #include <libswresample/swresample.h>
 }
 
-#include "content/picture/drawing.h"
+#include "content/frame/picture.h"
 #include "foundation/base/system_clock.h"
 #include "media/codec/container_demuxer.h"
-#include "media/codec/encoder.h"
 #include "media/codec/flv_demuxer.h"
 #include "media/codec/libav_log.h"
 #include "media/codec/rtp_demuxer.h"
 #include "media/codec/track_interleaver.h"
 #include "media/sandbox/sandbox.h"
+#include "media/video/codec_record.h"
 
 namespace privacy_relay {
 namespace {
@@ -148,36 +148,6 @@ void decode_to_records(DecoderOptions options, bool has_sound) {
     output.add_picture(timestamp, [picture] { write_record({}, picture.view()); });
   });
   output.finish();
-}
-
-void encode_from_records(const std::string& url, bool has_sound) {
-  std::optional<Encoder> encoder;
-  std::vector<CodecRecord> sound;
-  while (std::optional<CodecRecord> record = read_codec_record(STDIN_FILENO)) {
-    if (record->header.kind == CodecRecordKind::kSound) {
-      sound.push_back(std::move(*record));
-      continue;
-    }
-    const PictureHeader header = parse_picture_header(record->bytes).value();
-    if (!encoder) {
-      encoder.emplace(url, header, "", has_sound ? AudioTracks::kAacAndOpus : AudioTracks::kNone);
-      enter_sandbox(SandboxProfile::kCodec);
-    }
-    // This process may have been paused or slow, and a force-black may have been acknowledged meanwhile.
-    if (TimePoint(read_clock(CLOCK_BOOTTIME)) > record->header.expiry) {
-      fill_picture(view_samples(MutableByteView(record->bytes).subspan(kPictureHeaderBytes), header.size),
-                   kBlack);
-      sound.clear();
-    }
-    for (const CodecRecord& piece : std::exchange(sound, {})) {
-      encoder->add_sound(piece.header.timestamp, {reinterpret_cast<const std::int16_t*>(piece.bytes.data()),
-                                                  piece.bytes.size() / sizeof(std::int16_t)});
-    }
-    encoder->encode_picture(record->bytes);
-  }
-  if (encoder) {
-    encoder->finish();
-  }
 }
 
 }  // namespace privacy_relay

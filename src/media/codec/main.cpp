@@ -21,6 +21,7 @@
 #include "media/codec/decoder.h"
 #include "media/codec/encoder.h"
 #include "media/codec/gateway_codec.h"
+#include "media/codec/gateway_encoder.h"
 #include "media/codec/libav_log.h"
 #include "media/sandbox/sandbox.h"
 
@@ -77,7 +78,7 @@ void encode_video(const std::string& url, const std::string& ca_path, bool is_au
     const bool is_redundant = black_start_time && header.timestamp > *black_start_time + kMaxBlackInterval &&
                               header.timestamp < encoded_time + kMaxBlackInterval && has_waiting_input();
     if (!is_redundant) {
-      encoder.encode_picture(picture);
+      encoder.encode_picture(picture, header.timestamp);
       encoded_time = header.timestamp;
     }
   } while (read_picture(picture));

@@ -45,6 +45,11 @@ class SoundBuffer {
     add_silence_until(is_sound_expected ? end - kMaxLagCount : end);
   }
 
+  void add_silence_until(std::int64_t end) {
+    position_ += std::max<std::int64_t>(0, end - get_end() - kMaxSilenceCount);
+    samples_.resize(static_cast<std::size_t>(std::max(end, get_end()) - position_) * kSoundChannelCount);
+  }
+
   // Removes and returns `count` samples of each channel, or nothing if fewer are buffered.
   [[nodiscard]] std::vector<std::int16_t> take_samples(int count) {
     if (get_end() - position_ < count) {
@@ -69,11 +74,6 @@ class SoundBuffer {
   static constexpr std::int64_t kMaxSilenceCount = std::int64_t{10} * kSoundSampleRate;
 
   [[nodiscard]] std::int64_t get_end() const { return position_ + std::ssize(samples_) / kSoundChannelCount; }
-
-  void add_silence_until(std::int64_t end) {
-    position_ += std::max<std::int64_t>(0, end - get_end() - kMaxSilenceCount);
-    samples_.resize(static_cast<std::size_t>(std::max(end, get_end()) - position_) * kSoundChannelCount);
-  }
 
   std::int64_t position_;
   std::vector<std::int16_t> samples_;
