@@ -95,7 +95,7 @@ void Gateway::start_session(const PhoneRequest& phone, const SharedSocket& input
   const std::string input_url =
       !input ? format_codec_url(config, MediaSide::kPhones, phone.creator, decoder_secret_)
       : phone.srt_passphrase.empty() ? std::string(kRtmpRecordInput)
-                                     : std::string(kTransportStreamInput);
+                                     : std::string(kSrtRecordInput);
   Session& session = sessions_.emplace_back(Session{phone, !input, input, reply, context_.loop.now()});
   session.broadcast = std::make_unique<Broadcast>(
       context_,

@@ -102,11 +102,9 @@ Decision authorize_phone_side(std::string_view body, const TokenAuthority& token
   if (!policy.empty() && policy != "creator_only" && policy != "strangers") {
     return request.create_denial("the query parameter policy must be creator_only or strangers");
   }
-  // The decoder does not get the sequence numbers of SRT, so it cannot see all of its losses.
   return PhoneRequest{.creator = *request.creator,
-                      .policy = policy == "creator_only" || is_token_limited || is_srt
-                                    ? MaskingPolicy::kCreatorOnly
-                                    : config.video.policy,
+                      .policy = policy == "creator_only" || is_token_limited ? MaskingPolicy::kCreatorOnly
+                                                                             : config.video.policy,
                       .connection_id = request.get_field("id"),
                       .srt_passphrase = is_srt ? derive_srt_credential(*token).passphrase : ""};
 }

@@ -38,8 +38,7 @@ ContainerDemuxer::ContainerDemuxer(const std::string& url, const std::string& ca
 void ContainerDemuxer::observe_bytes(std::int64_t position, ByteView bytes) {
   length_.add_bytes(position, bytes);
   if (transport_stream_) {
-    SrtConnection* srt = endpoint_.get_srt_connection();
-    transport_stream_->add_bytes(position, bytes, srt != nullptr ? srt->count_lost_datagrams() : 0);
+    transport_stream_->add_bytes(position, bytes, endpoint_.count_lost_datagrams());
   }
 }
 
@@ -167,8 +166,7 @@ bool ContainerDemuxer::has_transport_stream_loss(const AVPacket& packet) {
 // number nothing, and their servers discard frames for a slow reader. See journal/input-loss.md.
 bool ContainerDemuxer::reports_every_loss() const {
   if (transport_stream_) {
-    const SrtConnection* srt = endpoint_.get_srt_connection();
-    return srt != nullptr && srt->has_sequence_numbers();
+    return endpoint_.has_sequence_numbers();
   }
   const bool has_frame_lengths = is_image_sequence() || (has_timestamps() && get_format_name() != "mpeg");
   return is_recording() && has_frame_lengths;

@@ -40,6 +40,9 @@ void Endpoint::configure_context(AVFormatContext& context) {
 }
 
 AVIOContext* Endpoint::open_stream(int mode) {
+  if (url_ == kSrtRecordInput) {
+    return stream_ = &records_.emplace().get_stream();
+  }
   // A listener waits for its peer without a deadline, so rw_timeout limits the handshake. It exceeds
   // kTimeout, because RTMP and SRT would report its expiry in mid-stream as a normal end.
   const std::string handshake_timeout = std::to_string(std::chrono::microseconds(kTimeout).count() * 11 / 10);
@@ -62,6 +65,13 @@ AVIOContext* Endpoint::open_stream(int mode) {
   return stream_;
 }
 
+int Endpoint::count_lost_datagrams() {
+  if (records_) {
+    return records_->count_lost_datagrams();
+  }
+  return srt_ ? srt_->count_lost_datagrams() : 0;
+}
+
 void Endpoint::finish_output() {
   if (srt_) {
     srt_->wait_for_delivery(kTimeout);
@@ -74,7 +84,7 @@ void Endpoint::finish_output() {
 bool Endpoint::is_end_status(int status) const {
   const bool is_unframed_response = url_.starts_with("http") && stream_->error == AVERROR(EIO) &&
                                     avio_size(stream_) < 0 && !is_last_chunk_outstanding();
-  return url_.starts_with("rtmp") || srt_ || is_unframed_response
+  return url_.starts_with("rtmp") || url_.starts_with("srt") || is_unframed_response
              ? status == AVERROR_EOF || status == AVERROR(EIO)
              : status == AVERROR_EOF && !is_input_cut_off();
 }

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "media/codec/srt_connection.h"
+#include "media/codec/srt_record_reader.h"
 
 namespace privacy_relay {
 
@@ -30,14 +31,17 @@ class Endpoint {
   [[nodiscard]] AVIOContext* open_stream(int mode);
   int close_stream() {
     srt_.reset();
-    return call_with_timeout(avio_close, std::exchange(stream_, nullptr));
+    return records_ ? 0 : call_with_timeout(avio_close, std::exchange(stream_, nullptr));
   }
   // Closes an output once its peer has received everything. Throws std::runtime_error.
   void finish_output();
 
-  // Null unless an srt:// stream is open.
-  [[nodiscard]] auto* get_srt_connection() { return srt_ ? &*srt_ : nullptr; }
-  [[nodiscard]] auto* get_srt_connection() const { return srt_ ? &*srt_ : nullptr; }
+  // True if the input is SRT, whose sequence numbers show every loss.
+  [[nodiscard]] bool has_sequence_numbers() const {
+    return srt_ ? srt_->has_sequence_numbers() : records_.has_value();
+  }
+  // Call it after each read. Returns the number of SRT datagrams that are missing before the one just read.
+  [[nodiscard]] int count_lost_datagrams();
 
   // True if `status` is how this protocol reports that the sender has ended.
   [[nodiscard]] bool is_end_status(int status) const;
@@ -61,6 +65,7 @@ class Endpoint {
   AVIOInterruptCB interrupt_callback_;
   AVIOContext* stream_ = nullptr;
   std::optional<SrtConnection> srt_;
+  std::optional<SrtRecordReader> records_;  // It owns `stream_`.
   Clock::time_point deadline_ = Clock::time_point::max();
   std::int64_t received_byte_count_ = 0;
   bool has_timed_out_ = false;

@@ -133,8 +133,6 @@ std::unique_ptr<Demuxer> open_input(const std::string& url, bool has_sound) {
 }  // namespace
 
 void decode_to_records(DecoderOptions options, bool has_sound) {
-  // The ingest process does not pass on the sequence numbers of SRT.
-  options.is_creator_only = options.url == kTransportStreamInput;
   options.has_capture_times = true;
   InputThrottle throttle;
   TrackInterleaver output;

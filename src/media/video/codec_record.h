@@ -17,9 +17,9 @@ namespace privacy_relay {
 inline constexpr int kSoundSampleRate = 48'000;
 inline constexpr int kSoundChannelCount = 2;
 
-// The URLs of a decoder whose standard input has a phone's RTMP messages as records, or its MPEG-TS.
+// The URLs of a decoder whose standard input has a phone's RTMP messages or SRT datagrams as records.
 inline constexpr std::string_view kRtmpRecordInput = "rtmp-records:";
-inline constexpr std::string_view kTransportStreamInput = "pipe:0";
+inline constexpr std::string_view kSrtRecordInput = "srt-records:";
 
 enum class CodecRecordKind : std::uint32_t { kPicture, kSound };
 
@@ -30,6 +30,7 @@ struct CodecRecordHeader {
   std::chrono::microseconds timestamp{};
   // For an encoder: a picture that it has not read by then is black, and the sound before it is discarded.
   TimePoint expiry{};
+  std::int64_t lost_datagram_count = 0;  // Before this datagram of SRT.
 };
 
 struct CodecRecord {

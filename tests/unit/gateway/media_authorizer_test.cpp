@@ -43,14 +43,15 @@ class MediaAuthorizerTest : public testing::Test {
   Config config;
 };
 
-TEST_F(MediaAuthorizerTest, QueryAndSrtOnlyNarrowThePolicy) {
+TEST_F(MediaAuthorizerTest, QueryOnlyNarrowsThePolicy) {
   const auto has_policy = [](MaskingPolicy policy) {
     return VariantWith<PhoneRequest>(Field(&PhoneRequest::policy, policy));
   };
   EXPECT_THAT(authorize_request(MediaSide::kPhones, {{"id", "2"}}), has_policy(MaskingPolicy::kStrangers));
   EXPECT_THAT(authorize_request(MediaSide::kPhones, {{"query", query + "&policy=creator_only"}}),
               has_policy(MaskingPolicy::kCreatorOnly));
-  EXPECT_THAT(authorize_srt(derive_srt_credential(token).identifier + "&policy=strangers"),
+  EXPECT_THAT(authorize_srt(derive_srt_credential(token).identifier), has_policy(MaskingPolicy::kStrangers));
+  EXPECT_THAT(authorize_srt(derive_srt_credential(token).identifier + "&policy=creator_only"),
               has_policy(MaskingPolicy::kCreatorOnly));
   EXPECT_THAT(authorize_request(MediaSide::kPhones, {{"query", query + "&policy=none"}}),
               VariantWith<Denial>(_));

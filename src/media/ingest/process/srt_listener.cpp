@@ -10,6 +10,7 @@
 #include "foundation/net/socket.h"
 #include "media/codec/byte_parsing.h"
 #include "media/ingest/control_socket.h"
+#include "media/video/codec_record.h"
 
 namespace privacy_relay::ingest {
 namespace {
@@ -56,9 +57,17 @@ void serve_phone(SRTSOCKET socket, const std::string& address) {
   check_srt(srt_getsockflag(socket, SRTO_STREAMID, stream_id.data(), &size), "read the stream ID");
   const GatewayRequest request = ask_gateway(address, stream_id.data(), false);
   std::array<char, SRT_LIVE_MAX_PLSIZE> bytes{};
-  while (request.answer.status == Answer::kAccepted &&
-         (size = srt_recv(socket, bytes.data(), bytes.size())) > 0 &&
-         send(request.socket.get(), bytes.data(), size, MSG_NOSIGNAL) == size) {
+  std::optional<std::int32_t> previous_number;
+  for (SRT_MSGCTRL control = srt_msgctrl_default;
+       request.answer.status == Answer::kAccepted &&
+       (size = srt_recvmsg2(socket, bytes.data(), bytes.size(), &control)) > 0;
+       previous_number = control.pktseq) {
+    // The numbers have 31 bits.
+    const int lost_count = previous_number ? (control.pktseq - *previous_number - 1) & INT32_MAX : 0;
+    if (!write_codec_record(request.socket.get(), {.lost_datagram_count = lost_count},
+                            to_bytes(std::string_view(bytes.data(), size)))) {
+      return;
+    }
   }
 }
 
