@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <ranges>
 
 namespace privacy_relay::gateway {
 namespace {
@@ -23,11 +24,9 @@ bool CapacityEstimator::is_sample_due(TimePoint now) const {
 void CapacityEstimator::record_sample(TimePoint now, Duration cpu_time, std::size_t live_stream_count) {
   Sample sample{now, cpu_time, live_stream_count};
   // An interval in which a stream starts or ends is charged to the larger count.
-  if (const std::size_t count =
-          samples_.empty() ? 0 : std::max(samples_.back().stream_count, live_stream_count);
-      count > 0) {
-    sample.stream_cores = to_seconds(cpu_time - samples_.back().cpu_time) /
-                          to_seconds(now - samples_.back().time) / static_cast<double>(count);
+  if (!samples_.empty()) {
+    sample.charged_count = static_cast<double>(std::max(samples_.back().stream_count, live_stream_count));
+    sample.cores = to_seconds(cpu_time - samples_.back().cpu_time) / to_seconds(now - samples_.back().time);
   }
   samples_.push_back(sample);
   if (samples_.size() > kSampleCount) {
@@ -37,10 +36,24 @@ void CapacityEstimator::record_sample(TimePoint now, Duration cpu_time, std::siz
 
 double CapacityEstimator::estimate_utilization(std::size_t measured_count,
                                                std::size_t unmeasured_count) const {
-  const double stream_cores =
-      samples_.empty() ? 0 : std::ranges::max(samples_, {}, &Sample::stream_cores).stream_cores;
-  return (static_cast<double>(measured_count) * stream_cores +
-          static_cast<double>(unmeasured_count) * std::max(stream_cores, initial_stream_cores_)) /
+  auto busy_samples =
+      samples_ | std::views::filter([](const Sample& sample) { return sample.charged_count > 0; });
+  double total_cores = 0;
+  double total_count = 0;
+  for (const Sample& sample : busy_samples) {
+    total_cores += sample.cores;
+    total_count += sample.charged_count;
+  }
+  const double mean_cores = total_cores / std::max(total_count, 1.0);
+  // Streams do not peak together, so those that a sample did not have count with the mean.
+  double peak_cores = 0;
+  for (const Sample& sample : busy_samples) {
+    const double added_count = static_cast<double>(measured_count) - sample.charged_count;
+    peak_cores = std::max(
+        peak_cores,
+        sample.cores + added_count * (added_count > 0 ? mean_cores : sample.cores / sample.charged_count));
+  }
+  return (peak_cores + static_cast<double>(unmeasured_count) * std::max(mean_cores, initial_stream_cores_)) /
          core_count_;
 }
 

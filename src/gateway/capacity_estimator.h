@@ -32,7 +32,9 @@ class CapacityEstimator {
     TimePoint time;
     Duration cpu_time{};
     std::size_t stream_count = 0;
-    double stream_cores = 0;  // Since the previous sample.
+    // Since the previous sample.
+    double charged_count = 0;
+    double cores = 0;
   };
 
   double core_count_;

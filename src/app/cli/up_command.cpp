@@ -26,6 +26,8 @@ namespace {
 constexpr Duration kReadyTimeout = 180s;
 constexpr Duration kStopTimeout = 10s;
 constexpr Duration kRestartPeriod = 500ms;
+// The workers and the media servers need the rest of the host. See journal/gateway-capacity.md.
+constexpr double kGatewayCoreShare = 0.6;
 // Of the URLs that `up` prints.
 constexpr CreatorId kExampleCreator{42};
 constexpr std::chrono::hours kExampleTokenLifetime{24};
@@ -159,6 +161,10 @@ void run_up(UpFlags flags) {
                                             flags.cluster.directory.string(), to_integer(next_cell)));
   }
   limit_detector_slots(flags.cluster, flags.core_count);
+  if (double& core_count = flags.cluster.config.gateway.core_count;
+      flags.cluster.has_gateway && core_count == 0) {
+    core_count = kGatewayCoreShare * flags.core_count;
+  }
   Cluster cluster(plan_cluster(flags.cluster));
   const ClusterPlan& plan = cluster.get_plan();
   // Until here a signal has its default action, and the kernel ends the nodes with this process.

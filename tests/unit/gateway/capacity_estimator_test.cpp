@@ -47,6 +47,12 @@ TEST_F(CapacityEstimatorTest, CapacityFollowsThePeakOfTheLastMinute) {
   EXPECT_EQ(count_admissions(), 17);
 }
 
+TEST_F(CapacityEstimatorTest, PeakOfOneStreamIsNotChargedToAll) {
+  run_streams(1, 1.5, 3s);
+  run_streams(10, 0.3, 40s);
+  EXPECT_GE(count_admissions(), 12);
+}
+
 TEST_F(CapacityEstimatorTest, FirstStreamAlwaysFits) {
   run_streams(1, 7, 10s);
   EXPECT_EQ(count_admissions(), 1);
