@@ -16,6 +16,8 @@ constexpr const char* kIndexName = "index.m3u8";
 constexpr const char* kVideoPlaylistName = "video1_stream.m3u8";
 // With one, a player stalls after its first second.
 constexpr int kInitialSegmentCount = 2;
+// By then the muxer has every frame whose mask predates the request, and the AAC that its encoder held.
+constexpr Duration kSessionStartDelay = kFrameDeadline + 200ms + HlsOrigin::kMaxPlaylistAge;
 constexpr Duration kSessionStartTimeout = 15s;
 constexpr std::size_t kMaxConnectionCount = 16'384;
 // Each slow viewer holds a segment of up to 0.5 MB. Beyond this, the largest connections are closed.
@@ -86,9 +88,7 @@ void HlsServer::handle_request(const HttpRequest& http_request, const HttpReply&
     request.token_parameter = token.empty() ? "" : "&token=" + token;
   }
   if (name == kIndexName) {
-    // By then the muxer has every frame whose mask predates the request.
-    return run_after(kFrameDeadline + HlsOrigin::kMaxPlaylistAge,
-                     [this, request] { start_session(request); });
+    return run_after(kSessionStartDelay, [this, request] { start_session(request); });
   }
   const std::optional<HlsSession> session =
       HlsSession::verify_session(get_value(http_request.query_parameters, "session"), *creator, secret_);

@@ -50,7 +50,9 @@ class Phone:
                      else [*RAW_INPUT, "-", *RAW_OUTPUT])
         while not self.is_stopped:
             period = self.clip.key_frame_seconds
-            start_seconds = period * math.ceil((time.monotonic() - self.start_time - 0.1) / period)
+            unsent_seconds = (max(self.send_times, default=-1) + 1) / self.clip.frame_rate
+            start_seconds = period * math.ceil(
+                max(time.monotonic() - self.start_time - 0.1, unsent_seconds) / period)
             time.sleep(max(0, self.start_time + start_seconds - time.monotonic()))
             with self.log_path.open("a") as log, contextlib.suppress(BrokenPipeError), start_child(
                     [*FFMPEG, *arguments, self.url], stdin=subprocess.PIPE, stderr=log) as self.process:

@@ -96,18 +96,19 @@ class Gateway:
         self.cluster.processes.append(process)
         return process
 
-    def start_phone(self, clip_path, url=None, container="flv", **options):
-        """Without `url`, it returns once creator 42 is admitted."""
-        if not url:
-            return self.admit_phone(lambda: self.start_phone(clip_path, self.format_push_url()))
+    def offer_phone(self, clip_path, url, container="flv", **options):
         return self.start_ffmpeg("-v", "error" if options else "fatal", "-re", "-stream_loop", -1, "-i",
                                  clip_path, "-c", "copy", "-f", container, url, **options)
+
+    def start_phone(self, clip_path, url=None, container="flv"):
+        """Return once the phone is admitted. The default is creator 42 over RTMPS."""
+        return self.admit_phone(lambda: self.offer_phone(clip_path, url or self.format_push_url(), container))
 
     def admit_phone(self, start_phone):
         """Return the first admitted phone of `start_phone`. A busy host lowers the capacity of the pool."""
         def count_lines():
             log = self.node.log_path.read_text()
-            return log.count("admitted stream"), log.count("NO_CAPACITY") + log.count("still measuring")
+            return log.count("admitted stream"), log.count("refused the phone")
 
         def try_phone():
             previous_counts, phone = count_lines(), start_phone()
@@ -117,7 +118,7 @@ class Gateway:
 
     def read_refusal(self, clip_path, url, container="flv"):
         """Return what ffmpeg prints when it cannot open `url`."""
-        phone = self.start_phone(clip_path, url, container, stderr=subprocess.PIPE, text=True)
+        phone = self.offer_phone(clip_path, url, container, stderr=subprocess.PIPE, text=True)
         message = phone.communicate(timeout=30)[1]
         assert phone.returncode != 0 and "av_interleaved_write_frame" not in message, message
         return message
@@ -172,13 +173,17 @@ class Viewer:
         """Return the number of pictures received so far."""
         return sum(packet["codec_type"] == "video" for packet in probe_video(self.path)["packets"])
 
+    def wait_for_pictures(self, is_expected, description):
+        """`is_expected` gets the pictures so far, without the last, which may be incomplete."""
+        def check_pictures():
+            time.sleep(1)  # Decoding the recording again competes with the cluster.
+            return is_expected(read_pictures(self.path)[:-1])
+        wait_until(check_pictures, 90, description)
+
     def wait_for_creator(self, picture_count):
         """A count of verified frames does not imply it, because a black frame hides the next 10."""
-        def count_pictures():
-            time.sleep(1)  # Decoding the recording again competes with the cluster.
-            return sum(picture.shows_creator for picture in read_pictures(self.path))
-        # The last picture may be incomplete.
-        wait_until(lambda: count_pictures() > picture_count, 60, f"{picture_count} pictures of the creator")
+        self.wait_for_pictures(lambda pictures: sum(item.shows_creator for item in pictures) >= picture_count,
+                               f"{picture_count} pictures of the creator")
 
     def stop(self):
         assert self.process.poll() is None, "the viewer was disconnected"

@@ -206,7 +206,7 @@ def test_guest_is_shown_through_the_gateway_until_revoked_or_expired(start_clust
     streams = create_client(client.CreatorStreams, cluster, 42, "backend")
     phone = gateway.start_phone(tmp_path / "clip.mp4")
     receiver.wait_for_event("stream.creator_hidden", 42)
-    gateway.start_phone(tmp_path / "clip.mp4", gateway.format_push_url(43))
+    gateway.offer_phone(tmp_path / "clip.mp4", gateway.format_push_url(43))
     assert "max_stream_count" in receiver.wait_for_event("stream.refused", 43).data["description"]
     run_test(faces.enroll_face([CREATOR_PATH.read_bytes()]))
     receiver.wait_for_event("stream.creator_visible", 42)

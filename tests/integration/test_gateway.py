@@ -36,10 +36,10 @@ def count_seccomp_filters(pid):
     return min(counts)
 
 
-def start_broadcast(gateway, clip_path):
+def start_broadcast(gateway, clip_path, *destination):
     """Return a phone, and a viewer whose recording starts after the creator has been found."""
     gateway.cluster.run_command("face", "register", "--creator", 42, IMAGE_DIRECTORY / "collins.jpg")
-    phone = gateway.start_phone(clip_path)
+    phone = gateway.start_phone(clip_path, *destination)
     gateway.wait_for_frames(3)
     return phone, gateway.start_viewer("viewer.ts")
 
@@ -71,22 +71,25 @@ def test_only_the_creator_is_shown_while_a_relay_dies_and_workers_lie(start_clus
 @requires_yunet
 def test_policy_is_chosen_for_each_stream(start_cluster, clip_path):
     gateway = Gateway(start_cluster, policy="strangers", model_directory=YUNET_DIRECTORY, detector="sface")
-    phone, viewer = start_broadcast(gateway, clip_path)
+    phone, viewer = start_broadcast(gateway, clip_path, gateway.format_srt_url(), "mpegts")
     gateway.wait_for_frames(HISTORY_FRAME_COUNT)
     gateway.cluster.workers[0].set_fault("skip_face")
-    gateway.wait_for_frames(HISTORY_FRAME_COUNT)
-    strangers_count = viewer.get_position()
+    position = viewer.get_position()
+    viewer.wait_for_pictures(
+        lambda pictures: sum(item.shows_creator and item.shows_scene
+                             for item in pictures[position:]) >= HISTORY_FRAME_COUNT, "the scene")
+
+    def has_only_the_creator(pictures):
+        """With `strangers`, a black picture hides the scene for HISTORY_FRAME_COUNT more."""
+        return len(pictures) > position and all(
+            item.shows_creator and not item.shows_scene for item in pictures[-HISTORY_FRAME_COUNT - 2:])
     # The first phone is still connected, as after a change of network.
+    position = viewer.get_position() + HISTORY_FRAME_COUNT + 2
     gateway.start_phone(clip_path, gateway.format_push_url(query="&policy=creator_only"))
     phone.wait(20)
-    gateway.wait_for_frames(2 * HISTORY_FRAME_COUNT)
+    viewer.wait_for_pictures(has_only_the_creator, "the creator without the scene")
     viewer.stop()
-
-    pictures = read_pictures(viewer.path)
-    assert not any(picture.shows_stranger for picture in pictures)
-    is_complete = [picture.shows_creator and picture.shows_scene for picture in pictures[:strangers_count]]
-    assert sum(is_complete) >= FRAME_RATE
-    assert all(picture.shows_creator and not picture.shows_scene for picture in pictures[-FRAME_RATE:])
+    assert not any(picture.shows_stranger for picture in read_pictures(viewer.path))
 
 
 @pytest.mark.parametrize("protocol", ["rtmps", "srt"])
@@ -157,7 +160,7 @@ def test_clients_without_permission_or_capacity_are_refused(start_cluster, clip_
                  "key for the action subscribe": viewers_url + publish_token,
                  "the token is missing": gateway.format_watch_url(token="")}
     refusals = {cause: gateway.start_ffmpeg("-i", url, "-f", "null", "-") for cause, url in read_urls.items()}
-    refusals["only the gateway may publish"] = gateway.start_phone(
+    refusals["only the gateway may publish"] = gateway.offer_phone(
         clip_path, gateway.format_watch_url(42, publish_token))
     for cause, client in refusals.items():
         assert client.wait(30) != 0, cause
@@ -180,14 +183,14 @@ def test_clients_without_permission_or_capacity_are_refused(start_cluster, clip_
         os.kill(gateway.list_codec_pids(command)[0], signal.SIGSTOP)
     gateway.wait_for_log("the decoder has written no picture for 15 s")
     wait_until(lambda: not gateway.list_codec_pids("gateway-"), description="the exit of both codecs")
-    gateway.admit_phone(lambda: gateway.start_phone(clip_path, gateway.format_push_url(43)))
+    gateway.start_phone(clip_path, gateway.format_push_url(43))
     gateway.wait_for_frames(1)
 
 
 def test_viewers_outlast_failures_of_codecs_and_of_the_gateway(start_cluster, clip_path):
     gateway = Gateway(start_cluster, "drain_seconds = 0\ncore_count = 64", model_directory=MODEL_DIRECTORY)
     phone, viewer = start_broadcast(gateway, clip_path)
-    other_phone = gateway.admit_phone(lambda: gateway.start_phone(clip_path, gateway.format_push_url(43)))
+    other_phone = gateway.start_phone(clip_path, gateway.format_push_url(43))
     wait_until(lambda: len(gateway.list_codec_pids("gateway-decode")) == 2)
 
     os.kill(gateway.find_codec_pid(43, "gateway-decode"), signal.SIGKILL)
@@ -209,6 +212,13 @@ def test_viewers_outlast_failures_of_codecs_and_of_the_gateway(start_cluster, cl
     assert phone.wait(20) != 0
     phone = gateway.start_phone(clip_path)
     gateway.wait_for_frames(FRAME_RATE)
+    # The next stream continues the encoder, which is black in between.
+    encoder_pids, position = gateway.list_codec_pids("gateway-encode"), viewer.get_position()
+    phone.terminate()
+    viewer.wait_for_pictures(lambda pictures: len(pictures) > position and pictures[-1].is_black, "a filler")
+    phone = gateway.start_phone(clip_path)
+    gateway.wait_for_frames(FRAME_RATE)
+    assert gateway.list_codec_pids("gateway-encode") == encoder_pids
     gateway.node.kill()
     assert phone.wait(20) != 0
     gateway.start_viewer("hls.ts", gateway.format_watch_url(protocol="hls")).stop()

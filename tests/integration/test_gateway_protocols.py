@@ -3,6 +3,7 @@ import http.server
 import json
 import os
 import socketserver
+import subprocess
 import threading
 import time
 import types
@@ -20,6 +21,7 @@ from gateway_support import (FRAME_RATE, Gateway, encode_h265_tags, read_loud_ti
 from video_support import IMAGE_DIRECTORY, MEDIAMTX, MODEL_DIRECTORY, run_ffmpeg
 
 pytestmark = [pytest.mark.cpu_intensive, requires_mediamtx]
+TS_PACKET_BYTES = 188
 # Calls back with the peak of the page's sound over 1.5 s, and the number of pictures decoded so far.
 MEASURE_PLAYBACK = """
     const [done] = arguments, video = document.querySelector("video"), context = new AudioContext();
@@ -56,8 +58,47 @@ def test_srt_with_h265_reaches_hls_and_outlasts_a_phone_without_the_passphrase(s
     gateway.wait_for_frames(1)
     # libsrt rejects this connection after the gateway has permitted its handshake.
     url = gateway.format_srt_url(passphrase="")
-    assert gateway.start_phone(tmp_path / "clip.mp4", url, "mpegts").wait(20) != 0
+    assert gateway.offer_phone(tmp_path / "clip.mp4", url, "mpegts").wait(20) != 0
     assert_viewer_gets_creator_and_sound(gateway, "hls")
+
+
+def test_decoder_sees_a_loss_that_only_the_sequence_numbers_of_srt_show(start_cluster, tmp_path):
+    """A proxy discards 16 datagrams of padding, which could have been video, and their retransmissions."""
+    write_scene_clip(tmp_path / "clip.mp4")
+    content = run_ffmpeg("-i", tmp_path / "clip.mp4", "-an", "-c", "copy", "-f", "mpegts", "-")
+    lost_indexes = range(index := len(content) // TS_PACKET_BYTES // 2, index + 16)
+    padding = b"\x47\x1f\xff\x10".ljust(TS_PACKET_BYTES, b"\xff") * len(lost_indexes)
+    content = content[:index * TS_PACKET_BYTES] + padding + content[index * TS_PACKET_BYTES:]
+    gateway = Gateway(start_cluster)
+    port, phone_address = gateway.config["phone_srt_port"], None
+
+    class Proxy(socketserver.BaseRequestHandler):
+        def handle(self):
+            nonlocal phone_address
+            datagram, proxy = self.request
+            if self.client_address[1] == port:
+                proxy.sendto(datagram, phone_address)
+            elif datagram[0] >= 0x80 or int.from_bytes(datagram[4:8], "big") % 2**26 - 1 not in lost_indexes:
+                phone_address = self.client_address
+                proxy.sendto(datagram, ("127.0.0.1", port))
+
+    def start_phone():
+        """libav opens the output after its first read."""
+        url = gateway.format_srt_url().replace(f":{port}?", f":{server.server_address[1]}?")
+        phone = gateway.start_ffmpeg("-f", "data", "-raw_packet_size", TS_PACKET_BYTES, "-probesize", 32, "-i",
+                                     "-", "-map", 0, "-c", "copy", "-flush_packets", 1, "-f", "data", url,
+                                     stdin=subprocess.PIPE, bufsize=0)
+        phone.stdin.write(content[:TS_PACKET_BYTES])
+        return phone
+
+    with socketserver.UDPServer(("127.0.0.1", 0), Proxy) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        phone = gateway.admit_phone(start_phone)
+        for position in range(TS_PACKET_BYTES, len(content), TS_PACKET_BYTES):
+            phone.stdin.write(content[position:position + TS_PACKET_BYTES])
+            time.sleep(0.001)  # A burst would overflow the proxy's socket.
+        gateway.wait_for_log("the input is damaged")
+        server.shutdown()
 
 
 def test_rtmps_with_h265_reaches_a_public_rtmp_viewer_from_its_first_key_frame(start_cluster, tmp_path):

@@ -26,8 +26,8 @@ namespace {
 constexpr Duration kReadyTimeout = 180s;
 constexpr Duration kStopTimeout = 10s;
 constexpr Duration kRestartPeriod = 500ms;
-// The workers and the media servers need the rest of the host. See journal/gateway-capacity.md.
-constexpr double kGatewayCoreShare = 0.6;
+// With the workers' slots, admission then fills about 77% of the host. See journal/gateway-capacity.md.
+constexpr double kGatewayCoreShare = 0.65;
 // Of the URLs that `up` prints.
 constexpr CreatorId kExampleCreator{42};
 constexpr std::chrono::hours kExampleTokenLifetime{24};
@@ -99,7 +99,7 @@ void supervise_nodes(Cluster& cluster, EventLoop& loop, const std::filesystem::p
 }
 
 // Admission counts one core for each slot of a detector. These workers share the cores with each other, and
-// leave a quarter to the relays and codecs. See journal/media.md.
+// leave a quarter to the relays and codecs, or five eighths with a gateway. See journal/media.md.
 void limit_detector_slots(ClusterOptions& cluster, std::uint32_t core_count) {
   if (cluster.config.verifier == VerifierKind::kRegions && cluster.worker_count > 0) {
     const auto slot_count =

@@ -163,9 +163,9 @@ void Encoder::encode_picture(ByteView picture, std::chrono::microseconds timesta
   write_packets();
 }
 
-void Encoder::encode_opus_silence(std::chrono::microseconds timestamp) {
+void Encoder::encode_silence(std::chrono::microseconds timestamp, std::optional<AVCodecID> codec) {
   for (AudioTrack& track : audio_tracks_) {
-    if (track.encoder->codec_id == AV_CODEC_ID_OPUS) {
+    if (!codec || track.encoder->codec_id == codec) {
       track.sound.add_silence_until(SoundBuffer::to_position(timestamp));
       encode_sound(track);
     }

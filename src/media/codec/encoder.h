@@ -27,8 +27,9 @@ class Encoder {
   void encode_picture(ByteView picture, std::chrono::microseconds timestamp);
   // The next picture writes the sound.
   void add_sound(std::chrono::microseconds timestamp, std::span<const std::int16_t> samples);
-  // Writes the Opus track up to `timestamp`, which discards its later sound for that time.
-  void encode_opus_silence(std::chrono::microseconds timestamp);
+  // Writes silence up to `timestamp`, in the track of `codec` or else in all. Sound for that time is
+  // discarded.
+  void encode_silence(std::chrono::microseconds timestamp, std::optional<AVCodecID> codec = std::nullopt);
   void finish();
 
  private:

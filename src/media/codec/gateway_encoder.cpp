@@ -40,7 +40,7 @@ class LiveEncoder {
     const Time time = clock_.map_picture(parse_picture_header(picture).value().timestamp, now);
     // This process may have been paused or slow, and a force-black may have been acknowledged meanwhile.
     if (now > expiry) {
-      encoder_.encode_picture(black_picture_.view(), time);
+      encode_black_frame(time);
       return;
     }
     // The sound plays while the previous picture is shown, so it has that picture's offset.
@@ -62,16 +62,22 @@ class LiveEncoder {
   void fill_gap() {
     const TimePoint now = read_time();
     if (const std::optional<Time> end = clock_.find_silence_end(now)) {
-      encoder_.encode_opus_silence(*end);
+      encoder_.encode_silence(*end, AV_CODEC_ID_OPUS);
     }
     if (const std::optional<Time> time = clock_.take_filler_time(now)) {
-      encoder_.encode_picture(black_picture_.view(), *time);
+      encode_black_frame(*time);
     }
   }
 
   void finish() { encoder_.finish(); }
 
  private:
+  // The silence is first, so that the earlier sound which the audio encoders hold leaves at once.
+  void encode_black_frame(Time time) {
+    encoder_.encode_silence(time);
+    encoder_.encode_picture(black_picture_.view(), time);
+  }
+
   Encoder encoder_;
   Buffer black_picture_;
   OutputClock clock_{read_time()};
