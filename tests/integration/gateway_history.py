@@ -130,9 +130,10 @@ def measure_sound_offsets(history, pairs):
     sounds = sorted((sound for sound in history.sounds if sound.is_complete), key=lambda sound: sound.seconds)
     sound_seconds = [sound.seconds for sound in sounds]
     offsets = []
-    for _, picture in pairs:
+    for (_, picture), (_, successor) in zip(pairs, pairs[1:]):
         position = bisect.bisect(sound_seconds, picture.seconds)
-        if position < len(sounds) and (sound := sounds[position]).seconds < picture.seconds + 0.025:
+        end_seconds = min(picture.seconds + 0.025, successor.seconds)
+        if position < len(sounds) and (sound := sounds[position]).seconds < end_seconds:
             offsets.append((picture.arrival_time, wrap_seconds(
                 picture.index / history.frame_rate - picture.seconds + sound.seconds - sound.clip_seconds)))
     return offsets

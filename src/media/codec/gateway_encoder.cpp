@@ -48,7 +48,7 @@ class LiveEncoder {
       const Time start = piece.header.timestamp + previous_offset;
       std::span samples(reinterpret_cast<const std::int16_t*>(piece.bytes.data()),
                         piece.bytes.size() / sizeof(std::int16_t));
-      if (clock_.get_offset() != previous_offset) {
+      if (previous_offset - clock_.get_offset() > SoundBuffer::kMaxJitter) {
         samples = samples.first(std::clamp<std::int64_t>(
             SoundBuffer::to_position(time - start) * kSoundChannelCount, 0, std::ssize(samples)));
       }
@@ -56,7 +56,7 @@ class LiveEncoder {
         encoder_.add_sound(start, samples);
       }
     }
-    encoder_.encode_picture(picture, time);
+    encode_picture(picture, time);
   }
 
   void fill_gap() {
@@ -74,12 +74,21 @@ class LiveEncoder {
  private:
   // The silence is first, so that the earlier sound which the audio encoders hold leaves at once.
   void encode_black_frame(Time time) {
-    encoder_.encode_silence(time);
-    encoder_.encode_picture(black_picture_.view(), time);
+    // The first packets of all tracks must leave together, because the server aligns them by their arrival.
+    if (has_started_) {
+      encoder_.encode_silence(time);
+    }
+    encode_picture(black_picture_.view(), time);
+  }
+
+  void encode_picture(ByteView picture, Time time) {
+    encoder_.encode_picture(picture, time);
+    has_started_ = true;
   }
 
   Encoder encoder_;
   Buffer black_picture_;
+  bool has_started_ = false;
   OutputClock clock_{read_time()};
 };
 

@@ -25,9 +25,10 @@ class OutputClock {
   // that players with a buffer lose no sound to a phone's jitter.
   [[nodiscard]] Time map_picture(Time timestamp, TimePoint now) {
     const Time position = get_position(now);
-    const bool is_continuous = picture_time_ && timestamp + offset_ > *picture_time_;
-    if (!is_continuous || timestamp + offset_ > position + kTolerance) {
+    if (!picture_time_ || timestamp + offset_ <= *picture_time_) {
       offset_ = position - timestamp;
+    } else if (timestamp + offset_ > position + kTolerance) {
+      offset_ = position + kTolerance - timestamp;
     } else {
       interval_ = std::min(timestamp + offset_ - *picture_time_, kMaxGap);
     }

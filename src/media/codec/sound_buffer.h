@@ -16,6 +16,9 @@ class SoundBuffer {
  public:
   using Time = std::chrono::microseconds;
 
+  // Containers round timestamps. This also bounds the error that drifting clocks can accumulate.
+  static constexpr Time kMaxJitter = std::chrono::milliseconds(15);
+
   explicit SoundBuffer(std::int64_t start_position) : position_(start_position) {}
 
   [[nodiscard]] static std::int64_t to_position(Time timestamp) {
@@ -66,8 +69,7 @@ class SoundBuffer {
   [[nodiscard]] std::int64_t get_position() const { return position_; }
 
  private:
-  // Containers round timestamps. This also bounds the error that drifting clocks can accumulate.
-  static constexpr std::int64_t kMaxJitterCount = kSoundSampleRate * 15 / 1000;
+  static constexpr std::int64_t kMaxJitterCount = kSoundSampleRate * kMaxJitter.count() / 1'000'000;
   // A phone may send sound this much later than the picture of the same time.
   static constexpr std::int64_t kMaxLagCount = kSoundSampleRate / 2;
   // Bounds the work for a jump of the timestamps.

@@ -36,7 +36,7 @@ GatewayRequest ask_gateway(const std::string& address, std::string_view stream_i
   return {kSrtProtocol, address, path, fmt::format("token={}", stream_id), is_handshake};
 }
 
-// It runs on libsrt's receiving thread, so the gateway answers it without asking the cluster. The peer has
+// It runs on libsrt's receiving thread, so the gateway waits only briefly for the cluster. The peer has
 // not proved its passphrase yet, so it must not replace a stream either.
 int handle_handshake(void* /*context*/, SRTSOCKET socket, int /*version*/, const sockaddr* peer,
                      const char* stream_id) try {
