@@ -31,6 +31,21 @@ std::string describe_failure(const std::optional<wire::Error>& error) {
 
 }  // namespace
 
+wire::AdmitRequest create_admission_probe(const GatewayContext& context, CreatorId creator) {
+  const std::size_t frame_bytes =
+      estimate_compressed_bytes(static_cast<int>(context.config.video.detection_height)) +
+      kThumbnailHeaderBytes;
+  wire::AdmitRequest request;
+  request.set_is_probe(true);
+  request.set_token(context.tokens.issue_token(Action::kPublish, creator));
+  request.set_creator_id(to_integer(creator));
+  request.set_format(wire::FRAME_FORMAT_PICTURE);
+  request.set_has_thumbnails(true);
+  request.set_frames_per_second(context.config.gateway.max_frames_per_second);
+  request.set_bytes_per_second(request.frames_per_second() * static_cast<double>(frame_bytes));
+  return request;
+}
+
 class Broadcast::PublisherEvents final : public PublisherHandler {
  public:
   explicit PublisherEvents(Broadcast& broadcast) : broadcast_(broadcast) {}
@@ -71,21 +86,18 @@ Broadcast::Broadcast(GatewayContext& context, BroadcastOptions options, std::fun
       stall_timer_(context.loop.create_timer([this] { handle_stall(); })),
       publisher_events_(std::make_unique<PublisherEvents>(*this)),
       subscription_events_(std::make_unique<SubscriptionEvents>(*this)) {
-  const double rate = context.config.gateway.max_frames_per_second;
-  const std::size_t frame_bytes =
-      estimate_compressed_bytes(static_cast<int>(context.config.video.detection_height)) +
-      kThumbnailHeaderBytes;
+  const wire::AdmitRequest request = create_admission_probe(context, options_.creator);
   publisher_ = std::make_unique<Publisher>(
       context.loop, context.controllers,
       PublisherOptions{.creator = options_.creator,
-                       .frames_per_second = rate,
-                       .bytes_per_second = rate * static_cast<double>(frame_bytes),
+                       .frames_per_second = request.frames_per_second(),
+                       .bytes_per_second = request.bytes_per_second(),
                        .get_token = context.create_token_provider(Action::kPublish),
                        .admission_timeout = kAdmissionTimeout,
                        .end_timeout = kEndTimeout,
-                       .zone = context.config.gateway.zone,
                        .format = FrameFormat::kPicture,
                        .is_hedging = true,
+                       .has_thumbnails = true,
                        .shared_connections = &context.relay_connections},
       *publisher_events_);
 }

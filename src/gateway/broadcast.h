@@ -13,6 +13,9 @@ struct BroadcastOptions {
   std::string output_url;
 };
 
+// Asks whether the cluster would admit a Broadcast of `creator`.
+[[nodiscard]] wire::AdmitRequest create_admission_probe(const GatewayContext& context, CreatorId creator);
+
 // One connection of a phone, from its admission to its end:
 //   InputStage ─▶ Publisher ─▶ relay ─▶ Subscription ─▶ MaskGate ─▶ OutputStage
 class Broadcast {

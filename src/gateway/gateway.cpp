@@ -17,6 +17,8 @@ constexpr Duration kPollPeriod = 1s;
 constexpr Duration kFastPollPeriod = 40ms;
 // From a phone's request until the media server has its tracks.
 constexpr Duration kStartTimeout = 15s;
+// libsrt receives nothing from any phone meanwhile, and its default latency is 120 ms.
+constexpr Duration kProbeTimeout = 50ms;
 // Viewers stay connected for this long after a stream, so that they see the phone's next one.
 constexpr Duration kViewerGrace = 30s;
 // For the encoders and the phones' server, after a drain has ended the streams.
@@ -79,7 +81,7 @@ void Gateway::handle_request(const std::string& body, const SharedSocket& input,
   } else if (const std::optional<std::string> refusal = find_refusal(phone->creator)) {
     refuse_phone(phone->creator, *refusal, reply);
   } else if (phone->connection_id.empty()) {
-    reply({Answer::kAccepted, phone->srt_passphrase});
+    answer_handshake(*phone, reply);
   } else if (!input && std::ranges::any_of(sessions_, is_predecessor)) {
     // Its admission would end the live stream, although the connection may still fail.
     successors_[phone->connection_id] = {*phone, context_.loop.now() + kStartTimeout};
@@ -88,6 +90,20 @@ void Gateway::handle_request(const std::string& body, const SharedSocket& input,
   } else {
     start_session(*phone, input, reply);
   }
+}
+
+void Gateway::answer_handshake(const PhoneRequest& phone, const Reply& reply) {
+  const auto probe = probes_.emplace(probes_.end());
+  *probe = context_.controllers.send_request(
+      MessageType::kAdmitRequest, create_admission_probe(context_, phone.creator), kProbeTimeout,
+      [this, probe, phone, reply](const wire::PlacementResponse& response) {
+        if (response.error().code() == wire::NO_CAPACITY) {
+          refuse_phone(phone.creator, "NO_CAPACITY: " + response.error().description(), reply);
+        } else {
+          reply({Answer::kAccepted, phone.srt_passphrase});
+        }
+        probes_.erase(probe);
+      });
 }
 
 void Gateway::start_session(const PhoneRequest& phone, const SharedSocket& input, const Reply& reply) {

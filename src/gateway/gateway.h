@@ -58,6 +58,8 @@ class Gateway {
 
   // `input` is null for the media server's requests.
   void handle_request(const std::string& body, const SharedSocket& input, const Reply& reply);
+  // The peer may not be the phone yet, so this must not replace or delay the creator's stream.
+  void answer_handshake(const PhoneRequest& phone, const Reply& reply);
   void start_session(const PhoneRequest& phone, const SharedSocket& input, const Reply& reply);
   [[nodiscard]] StreamCounts count_streams() const;
   void refuse_phone(CreatorId creator, const std::string& cause, const Reply& reply);
@@ -84,6 +86,7 @@ class Gateway {
   std::map<CreatorId, TimePoint> viewer_path_expiries_;
   HttpServer authorization_server_;
   IngestProcess ingest_;
+  std::list<std::unique_ptr<PlacementRequest>> probes_;
   std::list<Session> sessions_;
   std::map<CreatorId, std::unique_ptr<OutputStage>> idle_outputs_;  // Until their paths are removed.
   std::map<std::string, Successor> successors_;                     // By connection ID.

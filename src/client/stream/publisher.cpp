@@ -50,6 +50,7 @@ class Publisher::Session : private PublisherLink::Delegate, private StreamMover:
     admission_.set_format(static_cast<wire::FrameFormat>(options.format));
     admission_.set_frames_per_second(options.frames_per_second);
     admission_.set_bytes_per_second(options.bytes_per_second);
+    admission_.set_has_thumbnails(options.has_thumbnails);
     admission_.set_zone(options.zone);
     request_admission(options.admission_timeout);
   }

@@ -25,6 +25,8 @@ struct PublisherOptions {
   // Whether late frames also go to the standby relay (docs/design/hedging.md). The default is true except for
   // kPicture: the standby lacks the regions of the earlier pictures, so it would obscure the whole picture.
   std::optional<bool> is_hedging;
+  // Only for a gateway, whose frames of kPicture are thumbnails.
+  bool has_thumbnails = false;
   // Set it in a process with many streams. Without it, the stream has its own connections.
   SharedConnections* shared_connections = nullptr;
 };

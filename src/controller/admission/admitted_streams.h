@@ -51,9 +51,7 @@ struct AdmittedStream {
   [[nodiscard]] CreatorId get_creator() const { return CreatorId{assignment.placement().creator_id()}; }
   [[nodiscard]] const std::string& get_worker_pool() const { return assignment.worker_pool(); }
   [[nodiscard]] std::uint64_t get_generation() const { return assignment.placement().generation(); }
-  [[nodiscard]] StreamLoad get_load() const {
-    return {assignment.frames_per_second(), assignment.bytes_per_second(), 1};
-  }
+  [[nodiscard]] StreamLoad get_load() const { return StreamLoad::create_for(assignment); }
   [[nodiscard]] ViewerLoad get_viewer_load() const { return relays.primary->get_viewer_load(get_id()); }
   [[nodiscard]] bool can_use_relay(const RelayAllocation& relay) const {
     return std::ranges::count(unusable_relay_indexes, relay.index) == 0;

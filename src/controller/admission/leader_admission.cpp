@@ -44,6 +44,7 @@ wire::Assignment create_assignment(std::uint64_t stream_id, const Request& reque
   assignment.mutable_placement()->set_creator_id(request.creator_id());
   assignment.set_frames_per_second(request.frames_per_second());
   assignment.set_bytes_per_second(request.bytes_per_second());
+  assignment.set_has_thumbnails(request.has_thumbnails());
   assignment.set_request_id(request.request_id());
   assignment.set_zone(request.zone());
   assignment.set_worker_pool(pool.get_name());
@@ -52,8 +53,7 @@ wire::Assignment create_assignment(std::uint64_t stream_id, const Request& reque
 
 template <typename Request>
 PoolAdmission& select_pool(WorkerPools& pools, const Request& request) {
-  return pools.select_pool(CreatorId{request.creator_id()}, request.zone(),
-                           {request.frames_per_second(), request.bytes_per_second(), 1});
+  return pools.select_pool(CreatorId{request.creator_id()}, request.zone(), StreamLoad::create_for(request));
 }
 
 // True if `stream` is a second, unopened grant of the request that `ticket` answers.
@@ -104,7 +104,7 @@ void Leader::admit_stream(const wire::AdmitRequest& request, const wire::StreamR
                  make_retry_error(wire::UNAVAILABLE, "the creator has started too many streams recently"));
     return;
   }
-  const StreamLoad load{request.frames_per_second(), request.bytes_per_second(), 1};
+  const StreamLoad load = StreamLoad::create_for(request);
   // The earlier stream's share counts as free, but the stream stays until its successor is opened.
   const AdmittedStream* previous = streams.current;
   if (previous != nullptr) {
@@ -135,6 +135,8 @@ void Leader::admit_stream(const wire::AdmitRequest& request, const wire::StreamR
                                          fmt::format("no primary and standby relay have capacity for {:g} "
                                                      "frames/s and {:.0f} bytes/s",
                                                      load.frames_per_second, load.bytes_per_second)));
+  } else if (request.is_probe()) {
+    reply(nullptr, nullptr);
   } else {
     quota.consume_tokens(1, 0);
     // An earlier leader may have recorded its grant of this request.
@@ -213,7 +215,7 @@ void Leader::readmit_stream(const wire::TicketContent& ticket, Credential creden
     send_refusal(reply, *error);
     return;
   }
-  const StreamLoad load{ticket.frames_per_second(), ticket.bytes_per_second(), 1};
+  const StreamLoad load = StreamLoad::create_for(ticket);
   const RelayPair pair = allocations_.select_pair(load, pool.get_name(), ticket.zone());
   if (pair.primary == nullptr) {
     send_refusal(reply, make_no_relay_error(pool));

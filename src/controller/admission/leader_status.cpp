@@ -13,7 +13,8 @@ StreamRoom Leader::estimate_room(const PoolAdmission& pool) const {
   const StreamLoad admitted = table_.get_total_load(pool.get_name());
   const StreamLoad& total = admitted.stream_count > 0 ? admitted : kTypicalLoad;
   const auto count = static_cast<double>(total.stream_count);
-  const StreamLoad mean{total.frames_per_second / count, total.bytes_per_second / count, 1};
+  const StreamLoad mean{total.frames_per_second / count, total.bytes_per_second / count, 1,
+                        total.thumbnails_per_second / count};
   const StreamRoom pool_room{
       std::max(pool.get_frame_limit() - pool.get_admitted_frames_per_second(), 0.0) / mean.frames_per_second,
       "workers"};

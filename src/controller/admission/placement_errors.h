@@ -12,7 +12,7 @@
 
 namespace privacy_relay::controller {
 
-// Exactly one of the two arguments is not null.
+// One of the two arguments is not null, except for a probe that would be admitted.
 using PlacementReply = std::function<void(const wire::Assignment*, const wire::Error*)>;
 
 inline void send_refusal(const PlacementReply& reply, const wire::Error& error) {

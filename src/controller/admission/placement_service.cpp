@@ -56,6 +56,7 @@ wire::TicketContent create_ticket_content(const wire::Assignment& assignment) {
   content.set_creator_id(assignment.placement().creator_id());
   content.set_frames_per_second(assignment.frames_per_second());
   content.set_bytes_per_second(assignment.bytes_per_second());
+  content.set_has_thumbnails(assignment.has_thumbnails());
   content.set_request_id(assignment.request_id());
   content.set_zone(assignment.zone());
   return content;
@@ -235,9 +236,9 @@ Leader::Reply PlacementService::create_reply(bool includes_ticket,
   return [this, includes_ticket, send_response = std::move(send_response)](const wire::Assignment* assignment,
                                                                            const wire::Error* error) {
     wire::PlacementResponse response;
-    if (assignment == nullptr) {
+    if (error != nullptr) {
       *response.mutable_error() = *error;
-    } else {
+    } else if (assignment != nullptr) {
       *response.mutable_placement() = assignment->placement();
       if (includes_ticket) {
         response.set_ticket(sign_ticket(create_ticket_content(*assignment), ticket_key_));

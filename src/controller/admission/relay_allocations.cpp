@@ -92,10 +92,14 @@ Selection select_best(const std::vector<RelayAllocation*>& relays, const auto& g
 }  // namespace
 
 double RelayAllocation::get_utilization(const StreamLoad& load) const {
-  const double configured = node->hello.max_frames_per_second();
+  // The relay recognizes the faces of a picture, but not those of a thumbnail. See
+  // journal/gateway-capacity.md.
+  constexpr double kThumbnailSaving = 2.0 / 3;
   const double measured = node->load.frames_per_second_limit();
-  return std::max(load.frames_per_second / (measured > 0 ? std::min(configured, measured) : configured),
-                  load.bytes_per_second / node->hello.max_bytes_per_second());
+  return std::max({(load.frames_per_second - kThumbnailSaving * load.thumbnails_per_second) /
+                       node->hello.max_frames_per_second(),
+                   measured > 0 ? load.frames_per_second / measured : 0,
+                   load.bytes_per_second / node->hello.max_bytes_per_second()});
 }
 
 // Each connects to both relays. Further viewers count as they are reported, so a margin covers the clients
@@ -308,7 +312,8 @@ StreamRoom RelayAllocations::estimate_room(const StreamLoad& load, const std::st
     }
     room.stream_count += std::max(kMaxUtilization - utilization, 0.0) / relay.get_utilization(load);
     const bool do_frames_bind =
-        relay.get_utilization({load.frames_per_second}) == relay.get_utilization(load);
+        relay.get_utilization({load.frames_per_second, 0, 1, load.thumbnails_per_second}) ==
+        relay.get_utilization(load);
     room.binding_limit = do_frames_bind ? "relay_frames" : "relay_bytes";
     connection_room += relay.count_connection_room();
     domains.insert(relay.domain_index);

@@ -19,15 +19,25 @@ struct StreamLoad {
   double frames_per_second = 0;
   double bytes_per_second = 0;
   std::int64_t stream_count = 0;
+  double thumbnails_per_second = 0;  // A part of frames_per_second.
+
+  // `stream` is an AdmitRequest, a TicketContent or an Assignment.
+  [[nodiscard]] static StreamLoad create_for(const auto& stream) {
+    return {stream.frames_per_second(), stream.bytes_per_second(), 1,
+            stream.has_thumbnails() ? stream.frames_per_second() : 0};
+  }
 
   StreamLoad& operator+=(const StreamLoad& other) {
     frames_per_second += other.frames_per_second;
     bytes_per_second += other.bytes_per_second;
     stream_count += other.stream_count;
+    thumbnails_per_second += other.thumbnails_per_second;
     return *this;
   }
   StreamLoad operator+(const StreamLoad& other) const { return StreamLoad(*this) += other; }
-  StreamLoad operator-() const { return {-frames_per_second, -bytes_per_second, -stream_count}; }
+  StreamLoad operator-() const {
+    return {-frames_per_second, -bytes_per_second, -stream_count, -thumbnails_per_second};
+  }
 };
 
 // What the viewers of streams reserve on a relay.

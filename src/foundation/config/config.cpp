@@ -15,8 +15,8 @@ constexpr std::size_t kMaxFileBytes = std::size_t{64} << 10U;
 constexpr std::size_t kMaxMemberCount = 9;
 // Six streams of 720p at 30 frames/s, which take about two thirds of a core. See journal/media.md.
 constexpr double kPictureIngressBytesPerSecond = 250e6;
-// 25 streams of a gateway's thumbnails. See journal/gateway-cost.md.
-constexpr double kPictureFramesPerSecond = 750;
+// With two faces each, they fill a loop's recognition threads. It admits three times as many thumbnails.
+constexpr double kPictureFramesPerSecond = 250;
 constexpr auto kPolicyNames = std::to_array<std::string_view>({"creator_only", "strangers"});
 
 void visit_members(auto& root, auto& cell) {

@@ -36,6 +36,7 @@ FramePipeline::FramePipeline(RelayContext& context, const wire::Assignment& assi
       stream_(StreamId{assignment.placement().stream_id()}),
       creator_(CreatorId{assignment.placement().creator_id()}),
       frames_per_second_(assignment.frames_per_second()),
+      has_thumbnails_(assignment.has_thumbnails()),
       delegate_(delegate),
       rate_limiter_(assignment.frames_per_second() * kFrameRateTolerance,
                     assignment.bytes_per_second() * kByteRateTolerance, kBurstAllowance,
@@ -202,7 +203,8 @@ std::optional<BlackReason> FramePipeline::find_black_reason(const OutputSlot& sl
   if (!rate_limiter_.has_tokens(now)) {
     return BlackReason::kRateLimited;
   }
-  if (!is_valid_input(get_frame_format(context_.options.verifier), input)) {
+  if (!is_valid_input(get_frame_format(context_.options.verifier), input) ||
+      (has_thumbnails_ && !is_thumbnail(input.view()))) {
     return BlackReason::kInvalidInput;
   }
   rate_limiter_.consume_tokens(1, input.size());

@@ -104,6 +104,7 @@ class FramePipeline : private dispatch::OutcomeSink {
   StreamId stream_;
   CreatorId creator_;
   double frames_per_second_;
+  bool has_thumbnails_;
   Delegate& delegate_;
   RateLimiter rate_limiter_;
   ArrivalEstimator arrival_estimator_;

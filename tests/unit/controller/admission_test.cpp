@@ -67,6 +67,36 @@ TEST(Admission, LastStreamsWaitWhileTheCapacityRestsOnFewFrames) {
   EXPECT_EQ(early_count + plane.admit_streams(100).size(), 69);
 }
 
+TEST(Admission, ProbeReservesNothingAndIsRefusedLikeARequest) {
+  ControlPlane plane;
+  plane.network.run_for(10s);
+  wire::AdmitRequest probe = plane.create_admit_request(1'000'000);
+  probe.set_is_probe(true);
+  const wire::PlacementResponse response = plane.send_admit_request(probe);
+  EXPECT_FALSE(response.has_error() || response.has_placement());
+  EXPECT_TRUE(plane.list_streams().empty());
+  probe.set_frames_per_second(240);
+  std::ignore = plane.admit_streams(260);
+  EXPECT_EQ(plane.send_admit_request(probe).error().code(), wire::NO_CAPACITY);
+}
+
+TEST(Admission, RelayTakesThreeThumbnailsForEachOtherFrame) {
+  const auto count_admissions = [](bool has_thumbnails) {
+    ControlPlane plane({.relay_count = 2, .relay_frames_per_second = 300});
+    plane.network.run_for(10s);
+    for (std::uint64_t count = 0;; ++count) {
+      wire::AdmitRequest request = plane.create_admit_request(count + 1);
+      request.set_has_thumbnails(has_thumbnails);
+      if (plane.send_admit_request(request).has_error()) {
+        return static_cast<double>(count);
+      }
+    }
+  };
+  const double frame_stream_count = count_admissions(false);
+  EXPECT_GT(frame_stream_count, 5);
+  EXPECT_NEAR(count_admissions(true), 3 * frame_stream_count + 1, 1.5);
+}
+
 TEST(Admission, BriefSlowdownRefusesNoStreamAndALastingOneDoes) {
   ControlPlane plane;
   plane.network.run_for(10s);
