@@ -52,6 +52,9 @@ class Broadcast {
   [[nodiscard]] Phase get_phase() const { return phase_; }
   // The first cause that end() has received.
   [[nodiscard]] const std::string& get_failure() const { return failure_; }
+  [[nodiscard]] bool was_overloaded_since(TimePoint time) const {
+    return input_ && input_->get_overload_time() > time;
+  }
   [[nodiscard]] StreamId get_stream() const { return stream_; }
 
  private:

@@ -23,6 +23,7 @@ constexpr Duration kProbeTimeout = 50ms;
 constexpr Duration kViewerGrace = 30s;
 // For the encoders and the phones' server, after a drain has ended the streams.
 constexpr Duration kFlushTimeout = 5s;
+constexpr Duration kOverloadDuration = 10s;
 // What a frame is assumed to cost until its stream is measured: one core at 30 frames/s.
 constexpr double kInitialFrameSeconds = 1.0 / 30;
 constexpr const char* kDrainRefusal = "the gateway is draining";
@@ -154,6 +155,14 @@ std::optional<std::string> Gateway::find_refusal(std::optional<CreatorId> creato
   const std::uint32_t max_count = context_.config.gateway.max_stream_count;
   if (max_count > 0 && counts.measured + counts.unmeasured >= max_count) {
     return fmt::format("the gateway is full: it carries gateway.max_stream_count = {} streams", max_count);
+  }
+  // Streams that wait for cores use little CPU time. A single one may only have many faces.
+  const auto overloaded_count = std::ranges::count_if(sessions_, [this](const Session& session) {
+    return session.broadcast->was_overloaded_since(context_.loop.now() - kOverloadDuration);
+  });
+  if (overloaded_count > 1) {
+    return fmt::format("the gateway is full: {} streams drop pictures for lack of CPU time",
+                       overloaded_count);
   }
   return capacity_.find_refusal(counts.measured, counts.unmeasured + 1);
 }

@@ -8,6 +8,9 @@
 namespace privacy_relay::gateway {
 namespace {
 
+// It exceeds the time of a model's first use.
+constexpr Duration kMaxBacklog = 500ms;
+
 // Keeps each piece of sound for the picture of its time, so that it does not overtake a backlog of pictures.
 class SoundQueue {
  public:
@@ -104,6 +107,8 @@ void InputStage::read_frames(EmbedderPool& embedders) {
   const double rate = config_.gateway.max_frames_per_second;
   FramePacer pacer(rate, rate * kMaxFrameBytes, InputPacing::kArrival, read_boot_clock());
   SoundQueue sound;
+  std::chrono::microseconds timestamp{};
+  Duration backlog{};  // By which the thumbnails have taken longer than their pictures last.
   while (true) {
     if (wait_for_input(decoder_->get_descriptor(), pacer)) {
       std::optional<CodecRecord> record = read_codec_record(decoder_->get_descriptor());
@@ -124,9 +129,19 @@ void InputStage::read_frames(EmbedderPool& embedders) {
     if (const std::optional<Buffer> picture =
             pacer.is_empty() ? std::nullopt : pacer.pop_frame(read_boot_clock())) {
       const ByteView bytes = picture->view();
-      const auto timestamp = parse_picture_header(bytes).value().timestamp;
+      const PictureHeader header = parse_picture_header(bytes).value();
+      backlog =
+          std::max<Duration>(backlog - (header.timestamp - std::exchange(timestamp, header.timestamp)), 0s);
+      // The pacer cannot see this backlog, which is in the decoder's input and would grow without bound.
+      if (backlog > kMaxBacklog) {
+        overload_time_ = read_boot_clock();
+        callbacks_.on_drop();
+        continue;
+      }
+      const TimePoint start_time = read_boot_clock();
       callbacks_.on_frame({.source = {{bytes.begin(), bytes.end()}, sound.take_pieces(timestamp)},
                            .thumbnail = builder.build_thumbnail(bytes, options_.policy, take_face_hints())});
+      backlog += read_boot_clock() - start_time;
     }
   }
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <mutex>
 #include <thread>
@@ -52,6 +53,8 @@ class InputStage {
   ~InputStage() { stop(); }
 
   void add_face_hint(FaceHint hint);
+  // When the thread has last dropped a picture because it is slower than real time.
+  [[nodiscard]] TimePoint get_overload_time() const { return overload_time_; }
   // Does not wait. `on_end` follows.
   void stop() { decoder_->kill_process(); }
 
@@ -65,6 +68,7 @@ class InputStage {
   std::unique_ptr<CodecProcess> decoder_;
   std::mutex mutex_;
   std::vector<FaceHint> hints_;
+  std::atomic<TimePoint> overload_time_ = TimePoint::min();
   std::jthread thread_;
 };
 

@@ -134,7 +134,7 @@ class CodedClip:
     def decode_pictures(self, path, tags):
         """`tags` are those of the FLV file `path`, whose bodies need only their first two bytes."""
         width, height = ANALYSIS_SIZE
-        command = ["ffmpeg", "-v", "fatal", "-threads", "1", "-i", path, "-fps_mode", "passthrough", "-s",
+        command = ["ffmpeg", "-v", "fatal", "-threads", "2", "-i", path, "-fps_mode", "passthrough", "-s",
                    f"{width}x{height}", "-sws_flags", "area", "-pix_fmt", "yuv444p", "-f", "rawvideo", "-"]
         frame_tags = [tag for tag in tags if tag.type == VIDEO_TAG and tag.is_frame()]
         with subprocess.Popen(command, stdout=subprocess.PIPE) as decoder:

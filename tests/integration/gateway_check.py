@@ -15,6 +15,7 @@ import sys
 import tempfile
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from cluster import Cluster, wait_until
@@ -125,11 +126,14 @@ class Check:
 
     def judge_histories(self):
         figures = {"quarantines in s": self.quarantine_seconds}
+        with ThreadPoolExecutor() as executor:
+            recordings = {creator: executor.submit(viewer.decode_recording, self.clip)
+                          for creator, viewer in self.viewers.items()}
         for creator, history in self.histories.items():
-            phone, viewer = self.phones[creator], self.viewers[creator]
+            phone = self.phones[creator]
             history.start_time, history.send_times = phone.start_time, phone.send_times
             history.connection_times = phone.connection_times
-            history.pictures, history.sounds = viewer.decode_recording(self.clip)
+            history.pictures, history.sounds = recordings[creator].result()
             verdict = judge_history(history)
             self.violations += [f"creator {creator}, {violation}" for violation in verdict.violations]
             figures[f"creator {creator}"] = verdict.figures

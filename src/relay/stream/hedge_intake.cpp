@@ -13,6 +13,7 @@ HedgeIntake::HedgeIntake(RelayContext& context, const wire::Assignment& assignme
       window_(window),
       fanout_(fanout),
       bytes_per_second_(assignment.bytes_per_second()),
+      has_thumbnails_(assignment.has_thumbnails()),
       budget_(create_hedge_budget(assignment.frames_per_second(), bytes_per_second_, context.runtime.now())) {
 }
 
@@ -21,9 +22,10 @@ bool HedgeIntake::try_admit_frame(std::size_t byte_count, Duration age, TimePoin
   const double egress = context_.reserved_egress_bytes_per_second +
                         bytes_per_second_ * static_cast<double>(fanout_.get_hedged_watch_count());
   // The backlog of this relay's own stall is no shortage of workers, and most of it has been hedged
-  // elsewhere.
-  const bool has_capacity =
-      context_.dispatcher.has_idle_capacity(kFrameDeadline - age) || context_.polls.has_backlog(now);
+  // elsewhere. A detector's frames often wait for one canary, and a lost thumbnail hides its creator for 10
+  // more frames, so only the budget and the publisher's backoff limit those.
+  const bool has_capacity = has_thumbnails_ || context_.dispatcher.has_idle_capacity(kFrameDeadline - age) ||
+                            context_.polls.has_backlog(now);
   if (!budget_.has_tokens(now) || !has_capacity ||
       egress > kResumeHeadroom * context_.options.config.max_egress_bytes_per_second) {
     return false;

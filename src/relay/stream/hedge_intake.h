@@ -28,6 +28,7 @@ class HedgeIntake {
   const OutputWindow& window_;
   const Fanout& fanout_;
   double bytes_per_second_;
+  bool has_thumbnails_;
   RateLimiter budget_;
   Connection* connection_ = nullptr;
   SequenceNumber reported_end_{};
