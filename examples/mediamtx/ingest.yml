@@ -1,5 +1,5 @@
 # Takes a phone's RTMPS push and publishes it to the cluster. It holds unprocessed video, so only the
-# `publish` command on this host may read from it. docs/guides/media.md shows how to run it.
+# `publish` command on this host may read from it. README.md shows how to run it.
 rtmpsAddress: :1937
 rtmpEncryption: optional
 rtmpServerCert: ingest.crt

@@ -1,5 +1,5 @@
 # Serves the cluster's output to viewers. It has no source but the `subscribe` command on this host, which it starts
-# for the first viewer of a creator. docs/guides/media.md shows how to run it.
+# for the first viewer of a creator. README.md shows how to run it.
 rtmpAddress: :1936
 hlsAddress: :8888
 rtsp: false

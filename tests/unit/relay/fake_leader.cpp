@@ -128,6 +128,7 @@ wire::Placement FakeLeader::admit_stream(const wire::AdmitRequest& request) {
   stream.assignment.mutable_placement()->set_creator_id(request.creator_id());
   stream.assignment.set_frames_per_second(request.frames_per_second());
   stream.assignment.set_bytes_per_second(request.bytes_per_second());
+  stream.assignment.set_has_thumbnails(request.has_thumbnails());
   place_stream(stream, select_relay(""), select_relay(select_relay("")));
   return stream.assignment.placement();
 }

@@ -303,6 +303,25 @@ TEST_P(HedgingTest, OnlyAGatewayMayHedgeAThumbnail) {
   }
 }
 
+TEST_P(HedgingTest, StreamOfThumbnailsNeedsNoIdleCapacityAndMayHaveNoOtherFrame) {
+  relays[1].backend.has_idle_capacity = false;
+  wire::AdmitRequest request;
+  request.set_creator_id(2);
+  request.set_frames_per_second(30);
+  request.set_bytes_per_second(1e7);
+  request.set_has_thumbnails(true);
+  const wire::Placement placement = cluster.leader.admit_stream(request);
+  ASSERT_EQ(placement.standby().address(), relays[1].address);
+  network.run_for(100ms);
+  RecordingConnection& link = connect_to_standby(peer, placement);
+  send_header(*link.connection, MessageType::kHedgedFrame, HedgedFrameHeader{{}, 0, Epoch{1}},
+              create_test_input(0));
+  network.run_for(1s);
+  EXPECT_EQ(count_hedges("refused"), 0);
+  EXPECT_EQ(count_hedges("black"), 1);
+  EXPECT_EQ(relays[1].backend.submitted_count, 0);
+}
+
 TEST_P(HedgingTest, HedgedPictureReachesNoWatchUnlessItIsVerified) {
   cluster.options.verifier = VerifierKind::kRegions;
   cluster.start_relay(relays[1]);
