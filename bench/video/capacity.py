@@ -82,8 +82,8 @@ def measure_blanks(cluster: LocalCluster, creators: range, seconds: float) -> fl
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--clip", type=Path, help=f"H.264 of 720p at {FRAME_RATE} frames/s, with AAC, that is "
-                        "never black. The default is clip.py's street, with eight faces.")
+    parser.add_argument("--clip", type=Path, help=f"H.264 of 720p at {FRAME_RATE} frames/s, with AAC and "
+                        "no black picture. The default is clip.py's street, with eight faces.")
     parser.add_argument("--photograph", type=Path, default=IMAGE_DIRECTORY / "collins.jpg",
                         help="Of the creator")
     parser.add_argument("--policy", choices=["creator_only", "strangers"], default="creator_only")

@@ -138,7 +138,8 @@ class Gateway:
 
     def start_hls_session(self, creator=42):
         """Return the URIs of the media playlists. That of the video is last."""
-        response = self.request_hls(f"index.m3u8?token={self.cluster.issue_token('subscribe', creator)}", creator)
+        token = self.cluster.issue_token("subscribe", creator)
+        response = self.request_hls(f"index.m3u8?token={token}", creator)
         assert response.status == 200, response
         return list_uris(response.body)
 

@@ -85,9 +85,9 @@ def test_decoder_sees_a_loss_that_only_the_sequence_numbers_of_srt_show(start_cl
     def start_phone():
         """libav opens the output after its first read."""
         url = gateway.format_srt_url().replace(f":{port}?", f":{server.server_address[1]}?")
-        phone = gateway.start_ffmpeg("-f", "data", "-raw_packet_size", TS_PACKET_BYTES, "-probesize", 32, "-i",
-                                     "-", "-map", 0, "-c", "copy", "-flush_packets", 1, "-f", "data", url,
-                                     stdin=subprocess.PIPE, bufsize=0)
+        phone = gateway.start_ffmpeg("-f", "data", "-raw_packet_size", TS_PACKET_BYTES, "-probesize", 32,
+                                     "-i", "-", "-map", 0, "-c", "copy", "-flush_packets", 1, "-f", "data",
+                                     url, stdin=subprocess.PIPE, bufsize=0)
         phone.stdin.write(content[:TS_PACKET_BYTES])
         return phone
 
