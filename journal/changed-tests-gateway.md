@@ -42,6 +42,7 @@ See [gateway-ingest.md](gateway-ingest.md).
 | `test_earlier_segments_are_withheld_after_a_force_black_and_a_termination` | Replaced by `test_new_hls_viewer_gets_nothing_from_before_its_connection` | It asserted the 401 of a deleted mechanism. The new one decodes what a viewer gets, with the gateway cut off, and keeps the assertions on an unpaced phone and a termination. |
 | `gateway_check.py`, HLS | It polls one session's playlist, and excuses no refusal | Stricter |
 | `gateway_history.py`, sound | A sound is compared only with a picture that is still on the screen | A picture can now be replaced within 25 ms |
+| `gateway_history.py`, browsers | It no longer excuses the 20 s after a phone's stall or reconnection | Stricter |
 | `gateway_clients.Phone` | It never sends a frame twice | A reconnection within 0.1 s of a key frame repeated it, which the check reported as a violation of P2 |
 | `test_policy_is_chosen_for_each_stream` | It waits for the expected pictures, and its first phone uses SRT | It failed whenever a black frame fell into its last second. It now requires 10 pictures with the scene and 12 in a row without, instead of 5 and 5. |
 | `QueryAndSrtOnlyNarrowThePolicy` | SRT gets `strangers`, unless its query narrows that | The decoder now sees its losses: `test_decoder_sees_a_loss_that_only_the_sequence_numbers_of_srt_show` |

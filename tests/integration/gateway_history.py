@@ -18,6 +18,8 @@ MAX_RECOVERY_SECONDS = 3
 MAX_LOST_FRACTION = 0.001
 # RTSP has a sender report every 10 s, and Chromium fits a line through the last 20, which are 1 s apart.
 PLAYBACK_SETTLING_SECONDS = 20
+# After these, another encoder or a backlog of the same one reaches the viewers, and playback settles again.
+ENCODER_FAULTS = ("gateway_kill", "codec_kill", "codec_pause", "malformed_input")
 
 
 @dataclass
@@ -158,8 +160,10 @@ def compute_percentiles(seconds, percentages):
 
 def judge_playback(history):
     """Judges only the sound's offset, for a viewer that aligns the tracks by RTCP after some seconds."""
+    starts = [interval for interval in history.outages + history.faults
+              if interval.name in ("start", "end", *ENCODER_FAULTS)]
     pairs = [(number, picture) for number, picture in identify_pictures(history)
-             if not find_interval(history.outages, picture.arrival_time, 0, PLAYBACK_SETTLING_SECONDS)]
+             if not find_interval(starts, picture.arrival_time, 0, PLAYBACK_SETTLING_SECONDS)]
     windows = collections.defaultdict(list)
     for time, offset in measure_sound_offsets(history, pairs):
         windows[(time - history.start_time) // 2 * 2].append(offset)

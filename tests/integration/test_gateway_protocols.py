@@ -139,6 +139,9 @@ def test_browser_publishes_with_whip_and_watches_with_webrtc(start_cluster, tmp_
         peak, picture_count = browser.execute_async_script(MEASURE_PLAYBACK)
         assert peak > 0.03 and picture_count >= FRAME_RATE
 
+        browser.get(gateway.format_watch_url(protocol="hls").replace("index.m3u8", ""))
+        wait_until(lambda: browser.execute_script("return document.querySelector('video').videoWidth"), 60)
+
 
 def test_decoder_that_may_read_another_whip_phone_shows_nothing(start_cluster, tmp_path, monkeypatch):
     """A decoder reads whichever phone has the server's path, and that one may have a narrower policy.

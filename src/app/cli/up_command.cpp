@@ -26,8 +26,9 @@ namespace {
 constexpr Duration kReadyTimeout = 180s;
 constexpr Duration kStopTimeout = 10s;
 constexpr Duration kRestartPeriod = 500ms;
-// With the workers' slots, admission then fills about 77% of the host. See journal/gateway-capacity.md.
-constexpr double kGatewayCoreShare = 0.65;
+// With the workers that its streams need, a full gateway then fills 3/4 of the host. See
+// journal/gateway-capacity.md.
+constexpr double kGatewayCoreShare = 0.75;
 // Of the URLs that `up` prints.
 constexpr CreatorId kExampleCreator{42};
 constexpr std::chrono::hours kExampleTokenLifetime{24};
@@ -99,11 +100,14 @@ void supervise_nodes(Cluster& cluster, EventLoop& loop, const std::filesystem::p
 }
 
 // Admission counts one core for each slot of a detector. These workers share the cores with each other, and
-// leave a quarter to the relays and codecs, or five eighths with a gateway. See journal/media.md.
+// leave a quarter to the relays and codecs. See journal/media.md.
 void limit_detector_slots(ClusterOptions& cluster, std::uint32_t core_count) {
   if (cluster.config.verifier == VerifierKind::kRegions && cluster.worker_count > 0) {
-    const auto slot_count =
-        static_cast<std::uint32_t>(3 * core_count / (4 * cluster.worker_count * cluster.cell_count));
+    // With `strangers` the workers are full before the gateway is, which then needs the other half.
+    const bool is_shared_equally =
+        cluster.has_gateway && cluster.config.video.policy == MaskingPolicy::kStrangers;
+    const auto slot_count = static_cast<std::uint32_t>((is_shared_equally ? 2 : 3) * core_count /
+                                                       (4 * cluster.worker_count * cluster.cell_count));
     cluster.config.worker.slot_count = std::clamp(slot_count, 1U, cluster.config.worker.slot_count);
   }
 }
