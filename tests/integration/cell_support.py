@@ -30,6 +30,9 @@ def write_client_config(cluster, name, cells):
         for controller in tables[cell]["controllers"]:
             text += (f'[[{"cells." if index else ""}controllers]]\naddress = "{controller["address"]}"\n'
                      f'http_address = "{controller["http_address"]}"\n')
+        for store in tables[cell]["stores"]:
+            text += f'[[{"cells." if index else ""}stores]]\n'
+            text += "".join(f'{key} = "{address}"\n' for key, address in store.items())
     path = cluster.directory / f"{name}.toml"
     path.write_text(text)
     return path

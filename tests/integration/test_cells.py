@@ -203,6 +203,15 @@ def test_clients_that_know_one_cell_reach_the_others(cluster, release, action):
                       if release == PREVIOUS_RELEASE else SOURCE_DIRECTORY)
 
 
+def test_commands_fail_if_their_configuration_lacks_a_cell(cluster):
+    config_path = write_client_config(cluster, "two-cells", [0, 1])
+    creator = find_creator(cluster, 2, 350)
+    for arguments in (["status"], ["admin", "workers"], ["backup", "--output", cluster.directory / "backup"],
+                      ["audit", "--creator", creator, "--time", int(time.time())]):
+        result = cluster.run_command(*arguments, "--config", config_path, check=False)
+        assert result.returncode != 0 and "cell 2, which the configuration lacks" in result.stderr, arguments
+
+
 def test_status_page_shows_and_changes_every_cell(cluster, browser):  # noqa: F811
     creator = find_creator(cluster, 2, 400)
     [stream] = start_streams(cluster, [creator])
@@ -341,6 +350,7 @@ def test_cluster_of_the_previous_release_gets_a_second_cell(start_cluster):
         cluster.run_command("shards", "balance", timeout=120)
         assert run_json_command(cluster, "face", "get", "--creator", creator) == face
         [stream] = start_streams(cluster, [creator])
+        assert [record["cell"] for record in run_json_command(cluster, "admin", "streams", "--json")] == [1]
         stream.finish()
 
 

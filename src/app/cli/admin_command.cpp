@@ -84,11 +84,14 @@ void print_collection(const AdminFlags& flags, const std::string& collection,
       start_for_cells(flags, [collection](AdminClient& client) { return fetch_records(client, collection); });
   Json records = Json::array();
   std::vector<std::string> warnings;
+  std::future<void> check;
   if (results.size() == 1) {
     CellRecords result = results.begin()->second.get();
     records = std::move(result.records);
     warnings.push_back(result.warning);
   } else {
+    // With one configured cell, its controllers merge the lists of all.
+    check = start_configuration_check(flags);
     columns.insert(columns.begin(), "cell");
     for (auto& [cell, future] : results) {
       try {
@@ -112,6 +115,9 @@ void print_collection(const AdminFlags& flags, const std::string& collection,
   }
   if (const std::string text = fmt::format("{}", fmt::join(warnings, "\n")); !text.empty()) {
     throw std::runtime_error(text);
+  }
+  if (check.valid()) {
+    check.get();
   }
 }
 

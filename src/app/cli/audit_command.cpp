@@ -4,6 +4,7 @@
 
 #include "app/cli/command.h"
 #include "app/cli/stream_client.h"
+#include "client/api/admin_client.h"
 #include "foundation/security/keys.h"
 #include "relay/audit/http_messages.h"
 #include "relay/audit/sources.h"
@@ -66,7 +67,12 @@ audit::SourceErrors query_cluster(const AuditFlags& flags, audit::Report& report
   const std::optional<CellId> cell = flags.cell || flags.stream_id
                                          ? flags.cell
                                          : audit::find_only_cell(config, require_creator_id(flags.creator));
-  return audit::ClusterReader(config, Role::kAdmin, cell).query_relays(report);
+  audit::SourceErrors errors = audit::ClusterReader(config, Role::kAdmin, cell).query_relays(report);
+  if (std::string cells = cell ? "" : describe_unconfigured_cells(config, get_admin_token({}, config));
+      !cells.empty()) {
+    errors.incomplete_sources.push_back(std::move(cells));
+  }
+  return errors;
 }
 
 void run_audit(const AuditFlags& flags) {

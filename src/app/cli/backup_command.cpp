@@ -223,7 +223,12 @@ void add_backup_command(CLI::App& app) {
       ->type_name("FILE")
       ->required();
   add_cell_flag(command, flags->cell);
-  command.callback([flags] { run_for_cells(*flags, back_up_cell); });
+  command.callback([flags] {
+    std::future<void> check =
+        start_configuration_check({.config_path = flags->config_path, .cell = flags->cell});
+    run_for_cells(*flags, back_up_cell);
+    check.get();
+  });
 }
 
 void add_restore_command(CLI::App& app) {

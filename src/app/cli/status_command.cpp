@@ -162,7 +162,11 @@ void add_status_command(CLI::App& app) {
   const auto flags = std::make_shared<AdminFlags>();
   CLI::App& command = *app.add_subcommand("status", "Summarize each cell; exits with 1 if one has no leader");
   add_admin_flags(command, *flags);
-  command.callback([flags] { print_status(*flags); });
+  command.callback([flags] {
+    std::future<void> check = start_configuration_check(*flags);
+    print_status(*flags);
+    check.get();
+  });
 }
 
 const CommandRegistration kRegistration("status", add_status_command);

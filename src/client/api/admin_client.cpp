@@ -14,6 +14,7 @@ namespace privacy_relay {
 namespace {
 
 constexpr Duration kStatusTimeout = 2s;
+constexpr Duration kHedgeDelay = 200ms;
 constexpr int kConflictStatus = 409;
 constexpr int kMisdirectedStatus = 421;
 
@@ -31,6 +32,35 @@ void add_admin_flags(CLI::App& command, AdminFlags& flags) {
       ->envname("PRIVACY_RELAY_ADMIN_TOKEN");
   command.add_flag("--json", flags.prints_json, "Print JSON");
   add_cell_flag(command, flags.cell);
+}
+
+std::string describe_unconfigured_cells(const Config& config, const std::string& admin_token) {
+  EventLoop loop(config.key_directory, Role::kClient);
+  FailoverHttpClient client(loop, config.get_cell_http_addresses());
+  std::optional<HttpResult> result;
+  client.send({.target = "/v1/status", .bearer_token = admin_token}, kHedgeDelay, loop.now() + kStatusTimeout,
+              [&result](HttpResult value) { result = std::move(value); });
+  loop.run_until([&result] { return result.has_value(); });
+  if (result.value().response.status != 200) {
+    return "";
+  }
+  auto ids = nlohmann::json::parse(result->response.body).value("cell_ids", std::vector<std::uint32_t>());
+  std::erase_if(ids, [known_ids = config.get_cell_ids()](std::uint32_t id) {
+    return std::ranges::binary_search(known_ids, CellId{id});
+  });
+  return ids.empty() ? "" : fmt::format("cell {}, which the configuration lacks", fmt::join(ids, ", "));
+}
+
+std::future<void> start_configuration_check(const AdminFlags& flags) {
+  return std::async(std::launch::async, [flags] {
+    const Config config = load_config(flags.config_path);
+    const std::string cells =
+        flags.cell ? "" : describe_unconfigured_cells(config, get_admin_token(flags, config));
+    if (!cells.empty()) {
+      throw std::runtime_error(
+          fmt::format("the result omits {}; update {}", cells, flags.config_path.string()));
+    }
+  });
 }
 
 AdminClient::AdminClient(const AdminFlags& flags, CellId cell)

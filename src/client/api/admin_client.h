@@ -26,6 +26,13 @@ void add_admin_flags(CLI::App& command, AdminFlags& flags);
 
 [[nodiscard]] std::string get_admin_token(const AdminFlags& flags, const Config& config);
 
+// Asks any controller for the cells that it knows, and describes those that `config` lacks. A result that is
+// based on `config` is then incomplete. Returns an empty string if there is none, or no controller answers.
+[[nodiscard]] std::string describe_unconfigured_cells(const Config& config, const std::string& admin_token);
+// Like describe_unconfigured_cells(), on another thread. get() throws std::runtime_error for such a cell. It
+// checks nothing if `flags` select one cell.
+[[nodiscard]] std::future<void> start_configuration_check(const AdminFlags& flags);
+
 // A blocking client of one cell's administration API.
 class AdminClient {
  public:

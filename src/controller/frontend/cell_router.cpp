@@ -11,7 +11,9 @@ namespace {
 constexpr Duration kForwardTimeout = 3s;
 constexpr Duration kCleanupPeriod = 250ms;
 // For each cell, so that a failed one does not use up the others' share.
-constexpr std::size_t kMaxForwardedCount = 10'000;
+constexpr std::size_t kMaxForwardedCount = 1024;
+// After a timeout, until the cell answers again. The retries of each request take this thread's time.
+constexpr std::size_t kMaxUnavailableCount = 16;
 
 void refuse_request(const ClientRequest& request, const wire::Error& error,
                     const CellAddresses* redirect = nullptr) {
@@ -81,7 +83,9 @@ void CellRouter::forward_request(const ClientRequest& request, CreatorId creator
     entry->second.request = request;
     return;
   }
-  if (requests_.contains(id) || request_counts_[cell.id] >= kMaxForwardedCount) {
+  CellState& state = cell_states_[cell.id];
+  if (requests_.contains(id) ||
+      state.request_count >= (state.is_unavailable ? kMaxUnavailableCount : kMaxForwardedCount)) {
     refuse_request(request, make_unavailable_error(fmt::format("too many requests are waiting for cell {}",
                                                                to_integer(cell.id))));
     return;
@@ -91,9 +95,10 @@ void CellRouter::forward_request(const ClientRequest& request, CreatorId creator
     cleanup_timer_.emplace(runtime_, kCleanupPeriod, [this] { remove_abandoned_requests(); });
   }
   forward_counter_.Increment();
-  ++request_counts_[cell.id];
+  ++state.request_count;
   session_->set_owner(creator, cell);
-  const auto on_response = [this, id](wire::PlacementResponse response) {
+  const auto on_response = [this, id, &state](wire::PlacementResponse response) {
+    state.is_unavailable = response.error().code() == wire::UNAVAILABLE;
     const ClientRequest& waiting_request = requests_.at(id).request;
     response.set_request_id(waiting_request.get_request_id());
     waiting_request.respond(response);
@@ -118,7 +123,7 @@ void CellRouter::forward_request(const ClientRequest& request, CreatorId creator
 }
 
 void CellRouter::remove_request(std::uint64_t request_id) {
-  --request_counts_[requests_.extract(request_id).mapped().cell];
+  --cell_states_[requests_.extract(request_id).mapped().cell].request_count;
 }
 
 void CellRouter::remove_abandoned_requests() {

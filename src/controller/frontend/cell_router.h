@@ -32,6 +32,11 @@ class CellRouter {
     std::unique_ptr<PlacementRequest> pending_request;
   };
 
+  struct CellState {
+    std::size_t request_count = 0;
+    bool is_unavailable = false;
+  };
+
   void forward_request(const ClientRequest& request, CreatorId creator, const CellAddresses& cell);
   void remove_request(std::uint64_t request_id);
   void remove_abandoned_requests();
@@ -46,7 +51,7 @@ class CellRouter {
   prometheus::Counter& forward_counter_;
   std::optional<ControllerSession> session_;
   std::map<std::uint64_t, ForwardedRequest> requests_;  // By request ID.
-  std::map<CellId, std::size_t> request_counts_;
+  std::map<CellId, CellState> cell_states_;
   std::optional<PeriodicTimer> cleanup_timer_;
 };
 
