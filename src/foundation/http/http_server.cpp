@@ -85,6 +85,9 @@ class HttpServer::Implementation {
       });
     } catch (const RequestError& error) {
       reply(error.make_response());
+    } catch (const std::exception& error) {
+      spdlog::error("the interceptor failed for a {} request: {}", request.method, error.what());
+      reply(make_error_response(500, "internal error; see the node's log"));
     }
   }
 

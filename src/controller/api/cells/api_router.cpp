@@ -225,7 +225,7 @@ bool ApiRouter::merge_list(const HttpRequest& request, const HttpReply& reply, c
   // A client that does not know missing_cells must not take a part for the whole. The overview's verdict and
   // findings name those cells.
   const bool accepts_partial = collection == "overview" || get_parameter(request, "partial") == "true";
-  client_.fetch_views(request, dispatch, [=](const std::vector<CellView>& views) {
+  client_.fetch_views(request, reply, dispatch, [=](const std::vector<CellView>& views) {
     const std::optional<std::string> error = describe_missing_cells(views);
     reply(error && !accepts_partial
               ? make_error_response(503, *error + "; pass partial=true for the other cells")
@@ -241,7 +241,7 @@ bool ApiRouter::route_node_change(const HttpRequest& request, const HttpReply& r
     return false;
   }
   const HttpRequest list_request{.method = "GET", .path = lookup->path, .headers = request.headers};
-  client_.fetch_views(list_request, dispatch, [=, this](const std::vector<CellView>& views) {
+  client_.fetch_views(list_request, reply, dispatch, [=, this](const std::vector<CellView>& views) {
     std::vector<std::uint32_t> cells;
     for (const CellView& view : views) {
       if (has_item(view, *lookup)) {

@@ -100,7 +100,8 @@ void CellClient::forward_request(CellId cell, const HttpRequest& request, const 
   });
 }
 
-void CellClient::fetch_views(const HttpRequest& request, const HttpServer::DeferredHandler& dispatch,
+void CellClient::fetch_views(const HttpRequest& request, const HttpReply& reply,
+                             const HttpServer::DeferredHandler& dispatch,
                              std::function<void(const std::vector<CellView>&)> on_views) {
   struct Progress {
     std::vector<CellView> views;
@@ -112,15 +113,20 @@ void CellClient::fetch_views(const HttpRequest& request, const HttpServer::Defer
       Progress{std::vector<CellView>(cells.size()), cells.size(), std::move(on_views)});
   for (std::size_t index = 0; index < cells.size(); ++index) {
     const CellAddresses& cell = cells[index];
-    const auto on_result = [progress, index, id = cell.id](const HttpResult& result) {
+    const auto on_result = [progress, index, reply, id = cell.id](const HttpResult& result) {
       CellView& view = progress->views[index];
       view.cell = id;
       view.body = nlohmann::ordered_json::parse(result.response.body, nullptr, /*allow_exceptions=*/false);
       if (result.response.status != 200 || !view.body.is_object()) {
         view.error = describe_http_error(result);
       }
-      if (--progress->pending_count == 0) {
-        progress->on_views(progress->views);
+      try {
+        if (--progress->pending_count == 0) {
+          progress->on_views(progress->views);
+        }
+      } catch (const nlohmann::json::exception& error) {
+        // A cell of another release must not stop this controller.
+        reply(make_error_response(503, fmt::format("a cell's answer is invalid: {}", error.what())));
       }
     };
     if (cell.id != router_.get_own_cell()) {

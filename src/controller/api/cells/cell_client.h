@@ -22,8 +22,10 @@ class CellClient {
 
   // Makes one attempt, because only the client knows whether a write may be repeated.
   void forward_request(CellId cell, const HttpRequest& request, const HttpReply& reply);
-  // Sends the GET `request` to every cell, and through `dispatch` to this one. `on_views` runs once.
-  void fetch_views(const HttpRequest& request, const HttpServer::DeferredHandler& dispatch,
+  // Sends the GET `request` to every cell, and through `dispatch` to this one. `on_views` runs once, and
+  // `reply` only if that finds a body invalid.
+  void fetch_views(const HttpRequest& request, const HttpReply& reply,
+                   const HttpServer::DeferredHandler& dispatch,
                    std::function<void(const std::vector<CellView>&)> on_views);
 
  private:
