@@ -283,7 +283,7 @@ def test_failed_cell_affects_no_other(cluster, signal_number):
         for arguments in ([], ["--undo"]):
             cluster.run_command("admin", "force-black", creator, *arguments)
 
-        audit_arguments = ["audit", "--time", int(time.time()) - 1, "--window-ms", 500]
+        audit_arguments = ["audit", "--time", int(time.time()) + 1, "--window-ms", 500]
         wait_until(lambda: cluster.run_command(*audit_arguments, "--creator", streams[0].creator,
                                                check=False).returncode == 0)
         stream_id = read_records(streams[0].path)[0]["stream_id"]
