@@ -34,6 +34,10 @@ class HedgeBackoff(threading.local):
         """An early hedge leaves half of the bucket to the frames that are near their deadline."""
         return self._refill_tokens(now) > self._get_capacity() / 2
 
+    def get_depletion(self, now: float) -> float:
+        """Return a value from 0 for a full bucket to 1 for a half-full one."""
+        return min(max(2 * (1 - self._refill_tokens(now) / self._get_capacity()), 0), 1)
+
     def record_stall(self, now: float) -> None:
         """This process was stalled, so hedges would only queue behind its backlog."""
         self._backlog_end_time = now + FRAME_DEADLINE

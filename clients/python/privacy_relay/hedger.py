@@ -129,7 +129,8 @@ class Hedger:
         self._due_time = math.inf
         if not self._is_active or not self._frames:
             return
-        delay = max(self._get_hedge_delay(), 0 if BACKOFF.has_spare_tokens(now) else _LATE_AGE)
+        delay = self._get_hedge_delay()
+        delay += BACKOFF.get_depletion(now) * max(_LATE_AGE - delay, 0)
         # While acknowledgments keep arriving, the relay is working through a burst.
         due_time = max(self._frames[0].publish_time + delay, self._progress_time + self._latency * 7 / 8)
         if not self.is_behind and now < due_time:

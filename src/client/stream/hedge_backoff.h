@@ -28,6 +28,10 @@ class HedgeBackoff : public std::enable_shared_from_this<HedgeBackoff> {
   [[nodiscard]] bool has_tokens(TimePoint now) { return now >= backlog_end_time_ && refill_tokens(now) > 0; }
   // An early hedge leaves half of the bucket to the frames that are near their deadline.
   [[nodiscard]] bool has_spare_tokens(TimePoint now) { return refill_tokens(now) > get_capacity() / 2; }
+  // From 0 for a full bucket to 1 for a half-full one.
+  [[nodiscard]] double get_depletion(TimePoint now) {
+    return std::clamp(2 * (1 - refill_tokens(now) / get_capacity()), 0.0, 1.0);
+  }
   // This process was stalled. Hedges would only queue behind the frames that it now publishes at once.
   void record_stall(TimePoint now) { backlog_end_time_ = now + kFrameDeadline; }
   // `count` is negative for a charge. `credit` is the publisher's: it keeps the tokens that do not fit, and

@@ -112,8 +112,10 @@ void Hedger::send_due_hedges() {
   }
   const TimePoint publish_time = frames_.get_record(first_sequence).publish_time;
   if (phase_ == Phase::kOnTime) {
+    // On a noisy host, this finds the shortest delay whose needless hedges the bucket can afford.
+    const Duration extension = std::max(kLateAge - get_hedge_delay(), Duration{});
     const Duration delay =
-        std::max(get_hedge_delay(), backoff_->has_spare_tokens(now) ? Duration{} : kLateAge);
+        get_hedge_delay() + from_seconds(backoff_->get_depletion(now) * to_seconds(extension));
     // While acknowledgments keep arriving, the relay is working through a burst, or the uplink is.
     const TimePoint due_time = std::max(publish_time + delay, progress_time_ + latency_ * 7 / 8);
     if (now < due_time) {

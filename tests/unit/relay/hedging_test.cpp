@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "client/stream/hedge_backoff.h"
 #include "protocol/client.pb.h"
 #include "protocol/codec.h"
 #include "relay/audit/sink.h"
@@ -138,6 +139,30 @@ TEST_P(HedgingTest, FramesThatExpireInTheBacklogOfAStallAreBlackHoweverUnevenThe
   for (std::size_t index = first_index; index < first_index + 8; ++index) {
     EXPECT_TRUE(subscriber.frames.at(index).black_reason) << "frame " << index;
   }
+}
+
+TEST_P(HedgingTest, HedgeDelayGrowsGraduallyWithNeedlessHedges) {
+  const auto measure_hedge_delay = [&](double charged_count) {
+    network.run_for(60s);
+    double credit = 0;
+    const std::shared_ptr<HedgeBackoff> backoff = HedgeBackoff::acquire(
+        uses_substreams ? publisher.shared_connections.get_publisher_runtime() : publisher.runtime);
+    backoff->add_tokens(100, credit);
+    backoff->add_tokens(-charged_count, credit = 0);
+    const std::size_t frame_count = publisher.publish_times.size();
+    EXPECT_TRUE(network.run_until([&] { return publisher.publish_times.size() > frame_count; }));
+    const TimePoint start_time = network.now();
+    const std::size_t submitted_count = relays[1].backend.submitted_count;
+    relays[0].runtime.pause();
+    EXPECT_TRUE(network.run_until([&] { return relays[1].backend.submitted_count > submitted_count; }));
+    relays[0].runtime.resume();
+    return network.now() - start_time;
+  };
+  publisher.frame_period = 100ms;  // Each frame then has its own acknowledgment.
+  const Duration full_delay = measure_hedge_delay(0);
+  const Duration depleted_delay = measure_hedge_delay(4);
+  EXPECT_GT(depleted_delay, full_delay + 10ms);
+  EXPECT_GT(measure_hedge_delay(8), depleted_delay + 10ms);
 }
 
 TEST_P(HedgingTest, ProvisionalBlackFrameIsReplacedByItsCopy) {
