@@ -93,7 +93,8 @@ void LoadShedder::record_capacity(double capacity, bool is_exact) {
     return;  // Shedding saves no frame.
   }
   capacity_ = capacity;
-  if (!is_shedding_ && has_loss() && demand_ > capacity_ &&
+  const bool has_loss = capacity_ < (1 - kDemandError / 2) * mean_capacity_;
+  if (!is_shedding_ && has_loss && demand_ > capacity_ &&
       get_pressure() > 1 + (is_exact ? kDemandError / 4 : kDemandError)) {
     start_shedding(demand_ * (1 + kDemandError / 2));
   }
@@ -106,8 +107,7 @@ void LoadShedder::record_peer_share(double share, double mean_share) {
 }
 
 double LoadShedder::get_share() const {
-  // Once every stream is back, the ordinary queues of a busy resource shed none again.
-  if (!is_shedding_ || (unshed_sample_count_ > 0 && wait_ < kMinStall && !has_loss())) {
+  if (!is_shedding_) {
     return 1;
   }
   const double fitting_share = capacity_ / demand_;

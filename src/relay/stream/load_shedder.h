@@ -71,7 +71,6 @@ class LoadShedder {
   // Returns the share of frames that missed their deadline if the backlog is now a shortage, otherwise 0.
   [[nodiscard]] double measure_shortfall(const Sample& sample);
   [[nodiscard]] double get_pressure() const;
-  [[nodiscard]] bool has_loss() const { return capacity_ < (1 - kDemandError / 2) * mean_capacity_; }
   void start_shedding(double demand);
 
   double capacity_ = 1;

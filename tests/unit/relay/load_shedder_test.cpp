@@ -169,17 +169,6 @@ TEST_F(LoadShedderTest, AllStreamsReturnSoonAfterTheShortage) {
   }
 }
 
-TEST_F(LoadShedderTest, ShortQueueAfterAllStreamsHaveReturnedShedsNoneAgain) {
-  run_queue(0.5, 5s);
-  while (shedder.get_share() < 1) {
-    run_queue(1 / 0.9, 100ms);
-  }
-  for (const Duration wait : {5ms, 25ms, 30ms, 10ms}) {
-    shedder.record_sample({100ms, 0.98, wait, 1, {600, 0, 0}});
-    EXPECT_EQ(shedder.get_share(), 1);
-  }
-}
-
 TEST(LoadPercentiles, CutoffKeepsTheOldestStreamsThatFitAndAtLeastOne) {
   const std::map<StreamId, double> rates{
       {StreamId{3}, 30}, {StreamId{4}, 0}, {StreamId{7}, 60}, {StreamId{9}, 10}};
