@@ -19,7 +19,7 @@ frame. A subscriber cannot check either: it shares no clock with the relay, and 
 - **Tests.** `PollTrackerTest`, `FramesThatExpiredAtThePublisherMakeNoLaterFrameLookYounger`, and the regression case `paused_relay_emits_late_visible_frames`. Its earlier
   assertion is the variant `--until_delivery=1`, an expected failure for the third cause.
 
-## A fourth pattern, which is open
+## A fourth pattern
 
 The case failed once in a run of all tests, and in 2 of 60 runs beside a build. One of those was the test's error: it took the time of `kill()` for the start of the pause, and the relay still
 processed a frame that was published 2 ms later. It now waits until every thread has stopped, with the same assertion.
@@ -30,3 +30,14 @@ That is inferred from the clients' times, and 02fe6bb was not run.
 
 Without that lower bound, a publisher that sends less than it declared would age without limit. The estimate should go instead: `HedgedFrame` already has the sender's time, which `SenderClock` turns into a
 measured wait. `InputFrame` needs the same field.
+
+### The fix
+
+An `InputFrame`'s dimensions are used only if no frame follows, so those four bytes now carry the send time (`FrameStamp`), after `PublishOpen.has_frame_stamps`. A relay of 02fe6bb ignores both, so nothing is negotiated,
+and a frame is no larger. A new message type would have needed the relay's answer first, which leaves the first frames without a time.
+
+The measured delay counts only as far as the relay's own stalls explain it, because a phone's uplink may deliver 5 s of frames late. Stalls with less than a deadline between them count as one, so a slice of 5 ms proves no read.
+That bound was unsafe for the estimate, whose error accumulates, and is safe for a measurement.
+
+The regression case passed 18 of 18 runs on a busy machine. That alone cannot show a rate of 1 in 50 to be gone; `FramesThatExpireInTheBacklogOfAStallAreBlackHoweverUnevenTheyWere` and
+`StallsWithAShortRunBetweenThemExplainOneDelay` test the two causes. Clients of 02fe6bb keep the estimate, and so the bug.
