@@ -89,8 +89,9 @@ def main() -> None:
     parser.add_argument("--policy", choices=["creator_only", "strangers"], default="creator_only")
     parser.add_argument("--seconds", type=float, default=600)
     parser.add_argument("--min-streams", type=int, default=16)
+    parser.add_argument("--setting", default="", help="Of [gateway], such as 'core_count = 20'")
     arguments = parser.parse_args()
-    with start_cluster(arguments.policy, gateway_settings="sound = true") as cluster:
+    with start_cluster(arguments.policy, gateway_settings=f"sound = true\n{arguments.setting}") as cluster:
         if not (clip_path := arguments.clip):
             write_clip(clip_path := cluster.directory / "street.mp4", "street", 8 * FRAME_RATE)
         creators = fill_cluster(cluster, clip_path, arguments.photograph)

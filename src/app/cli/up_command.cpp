@@ -28,7 +28,7 @@ constexpr Duration kStopTimeout = 10s;
 constexpr Duration kRestartPeriod = 500ms;
 // With the workers that its streams need, a full gateway then fills 3/4 of the host. See
 // journal/gateway-capacity.md.
-constexpr double kGatewayCoreShare = 0.75;
+constexpr double kGatewayCoreShare = 2.0 / 3;
 // Of the URLs that `up` prints.
 constexpr CreatorId kExampleCreator{42};
 constexpr std::chrono::hours kExampleTokenLifetime{24};
