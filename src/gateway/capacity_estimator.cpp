@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <ranges>
 
 namespace privacy_relay::gateway {
 namespace {
@@ -36,8 +35,8 @@ void CapacityEstimator::record_sample(TimePoint now, Duration cpu_time, std::siz
 
 double CapacityEstimator::estimate_utilization(std::size_t measured_count,
                                                std::size_t unmeasured_count) const {
-  auto busy_samples =
-      samples_ | std::views::filter([](const Sample& sample) { return sample.charged_count > 0; });
+  std::deque<Sample> busy_samples = samples_;
+  std::erase_if(busy_samples, [](const Sample& sample) { return sample.charged_count == 0; });
   double total_cores = 0;
   double total_count = 0;
   for (const Sample& sample : busy_samples) {
