@@ -11,6 +11,11 @@ constexpr std::size_t kAdmissionQueue = 2;
 
 // From each queue in one iteration of the event loop, which is how long a lease request can wait.
 constexpr std::size_t kMaxBatchSize = 128;
+// As many requests run as have started in kMaxPipelineLatency, within these bounds. With fewer, the round
+// trips to the store and the relays limit the rate; with more, the loads from a slow store time out.
+constexpr Duration kMaxPipelineLatency = 400ms;
+constexpr std::size_t kMinRunningLimit = 512;
+constexpr std::size_t kMaxRunningLimit = 2000;  // Two of the registry's batches.
 // A request that takes longer waits for a relay or a lease, and no longer counts as running.
 constexpr Duration kMaxRunningTime = 500ms;
 constexpr std::size_t kMaxEntryCount = 100'000;
@@ -90,8 +95,6 @@ void AdmissionQueue::run_step() {
        recent_starts_.pop_front()) {
     running_serials_.erase(recent_starts_.front().second);
   }
-  running_limit_.record_idle_time(now, context_.runtime.get_idle_time());
-  running_limit_.record_throughput(recent_starts_.size(), kMaxRunningTime);
   context_.forwarder.follow_leader();
   const LeaderState state = get_leader_state();
   for (Queue& queue : queues_) {
@@ -121,7 +124,7 @@ bool AdmissionQueue::serve_first_entry(Queue& queue, LeaderState state, TimePoin
   const bool is_paced =
       request.accepts_pending() && context_.leader && context_.leader->get_pools().has_pacing_backlog();
   const bool is_busy = !is_lookup && state == LeaderState::kReady &&
-                       (running_serials_.size() >= running_limit_.get_count() ||
+                       (running_serials_.size() >= get_running_limit() ||
                         (is_admission && (is_paced || !queues_[kResumeQueue].empty())));
   const bool awaits_leader =
       request.accepts_pending() && (state == LeaderState::kExpected || now < next_forward_time_ ||
@@ -236,6 +239,11 @@ AdmissionQueue::LeaderState AdmissionQueue::get_leader_state() const {
       election.get_confirmation_time() > context_.forwarder.get_contact_time() + kUnreachableLeaderDuration;
   return is_cut_off || !election.get_store_error().empty() ? LeaderState::kUnreachable
                                                            : LeaderState::kExpected;
+}
+
+std::size_t AdmissionQueue::get_running_limit() const {
+  return std::clamp<std::size_t>(recent_starts_.size() * kMaxPipelineLatency / kMaxRunningTime,
+                                 kMinRunningLimit, kMaxRunningLimit);
 }
 
 std::size_t AdmissionQueue::count_entries() const {

@@ -5,7 +5,6 @@
 #include <array>
 #include <deque>
 
-#include "controller/admission/concurrency_limit.h"
 #include "controller/admission/placement_service.h"
 #include "controller/admission/request_forwarder.h"
 
@@ -59,6 +58,7 @@ class AdmissionQueue {
   void finish_running(const Entry& entry);
   void send_pending_notices(LeaderState state, TimePoint now);
   [[nodiscard]] LeaderState get_leader_state() const;
+  [[nodiscard]] std::size_t get_running_limit() const;
   [[nodiscard]] std::size_t count_entries() const;
 
   Context context_;
@@ -67,7 +67,6 @@ class AdmissionQueue {
   std::uint64_t last_serial_ = 0;
   // The admissions and resumes that have left the queue recently and have no answer, by serial.
   absl::btree_set<std::uint64_t> running_serials_;
-  ConcurrencyLimit running_limit_;
   std::deque<std::pair<TimePoint, std::uint64_t>> recent_starts_;  // Those of the last kMaxRunningTime.
   absl::btree_map<std::pair<TimePoint, std::uint64_t>, std::weak_ptr<Entry>> notice_times_;
   TimePoint next_forward_time_ = TimePoint::min();

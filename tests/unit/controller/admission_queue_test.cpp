@@ -80,6 +80,13 @@ TEST_F(AdmissionQueueTest, QueuedRequestIsSentOnce) {
   EXPECT_EQ(forwarded_request_count, 2000);
 }
 
+// With a fixed limit of 512 running requests it takes 1.5 s.
+TEST_F(AdmissionQueueTest, RoundTripsDoNotLimitTheRate) {
+  set_store_latency(15ms);
+  start_publishers(8000, leader);
+  EXPECT_TRUE(plane.wait_until([this] { return grant_count == 8000; }, 1300ms));
+}
+
 TEST_F(AdmissionQueueTest, AdmissionProgressesWhileEveryControllerRunsATenthOfTheTime) {
   set_store_latency(3ms);
   for (int period = 0; period < 50; ++period) {
