@@ -140,8 +140,11 @@ bool RelayAllocation::has_viewer_room(const ViewerLoad& viewers, double capacity
 }
 
 bool RelayAllocation::can_take_over_viewers(const RelayAllocation& primary, const ViewerLoad& viewers) const {
+  if (viewers.bytes_per_second == 0) {
+    return true;
+  }
   const auto others = primary.standby_viewer_loads.find(index);
-  const bool has_others = viewers.bytes_per_second > 0 && others != primary.standby_viewer_loads.end();
+  const bool has_others = others != primary.standby_viewer_loads.end();
   return has_viewer_room(has_others ? viewers + others->second : viewers, kResumeHeadroom);
 }
 

@@ -196,12 +196,14 @@ std::optional<FaceResult> RequestQueue::advance_request(Request& request, Batch&
       return make_unavailable_result(std::move(*denial));
     }
   }
-  // A storm has hundreds of these waiting in each step.
+  // A storm has hundreds of these waiting in each step. A write need not look at the records that loads add.
   const bool awaits_commit =
       request.forward_time ? now < *request.forward_time + kForwardTimeout : is_append_in_flight_;
   const bool awaits_only_cache = is_load(request.kind) || (request.kind == Kind::kStreamWrite &&
                                                            request.barrier_id == 0 && awaits_commit);
-  const std::uint64_t change_count = awaits_only_cache ? cache_.get_change_count() : 0;
+  const std::uint64_t change_count = !awaits_only_cache ? 0
+                                     : is_write         ? cache_.get_revision() + 1
+                                                        : cache_.get_change_count();
   if (std::exchange(request.cache_change_count, change_count) == change_count && awaits_only_cache) {
     return std::nullopt;
   }
