@@ -71,8 +71,9 @@ wire::ReleaseReason get_release_reason(const wire::StreamRecord& record, StreamI
 
 std::string_view get_state_name(const wire::RecordedStream& stream) {
   constexpr auto kNames = std::to_array<std::string_view>({"open", "ended", "replaced", "expired"});
-  return stream.is_terminated() ? "terminated"
-                                : kNames.at(std::min<std::size_t>(stream.state(), kNames.size() - 1));
+  const auto state =
+      stream.closing_state() != wire::RecordedStream::OPEN ? stream.closing_state() : stream.state();
+  return stream.is_terminated() ? "terminated" : kNames.at(std::min<std::size_t>(state, kNames.size() - 1));
 }
 
 StreamId get_open_stream(const wire::StreamRecord& record) {

@@ -75,6 +75,7 @@ void end_stream(wire::StreamRecord& record, const wire::StreamEnd& end, std::uin
   if (stream.state() == wire::RecordedStream::ENDED) {
     return;
   }
+  stream.set_closing_state(stream.state());
   close_stream(stream, wire::RecordedStream::ENDED, time_ms);
   stream.set_frame_count(end.end_sequence());
   stream.set_is_opening_unknown(false);
