@@ -99,7 +99,7 @@ The log should have come first.
 
 ## Clients on the gray relay's host
 
-In `full_scale.toml` each host is a zone with one relay and its clients. [docs/results/scale.md](../docs/results/scale.md#on-noisy-hosts) has the three runs on 252 hosts; each costs 95
+In `full_scale.toml` each host is a zone with one relay and its clients. [scale.md](scale.md#on-noisy-hosts) has the three runs on 252 hosts; each costs 95
 core-hours, so there are no three pairs. `quarter.toml` on 64 hosts with a median steal of 12 to 16%:
 
 | | Blanks per million | Missed deadlines | Late at the viewer | Shed streams | Refused |

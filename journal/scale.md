@@ -191,3 +191,131 @@ has 86,000 to 97,000 blanks per million, and `fifth.toml` 208,000.
 A controller is one thread. At the full node count it needs 0.4 cores on these hosts and peaks at 0.8, so give
 each a host of its own. On hosts that also ran the store, with an overloaded network, all three saturated and
 did not recover while the load lasted.
+
+## Results of releases 0.1.0 to 0.3.0
+
+### Evening peak
+
+Release 0.3.0 on 252 quiet hosts of 6 cores. With 4 cores, the slowest hosts run out of CPU time at this load.
+
+| | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| Blanks per million | **276** | **187** | **109** |
+| Longest blank run, ms | **733** | **433** | 300 |
+| p50 delay, ms | 26 | 27 | 26 |
+| p99 delay, ms | **72** | **68** | **60.2** |
+| Dispatches per frame | **1.015** | **1.013** | 1.008 |
+| Refused streams | **10** | 0 | 0 |
+| Quarantine, ms | 241 | 614 | 433 |
+| p99 face write, ms | 87 | 80 | 82 |
+| Relay CPU per frame, µs | 68 | 68 | 66 |
+| Worker CPU per frame, µs | 105 | 104 | 103 |
+| Most worker connections of a relay | 59 | 57 | 57 |
+| Busiest controller, cores | 0.33 | 0.33 | 0.36 |
+
+No stream was shed, and no healthy worker was quarantined. A relay used at most 132 MiB, a worker 26 and a controller 430.
+
+Three quarters of the blanks missed their deadline, and the rest were verified but arrived after 150 ms. The median host had
+none. They recur every 2 s, with cross traffic on the hosts' network: the period does not follow the keyframes. The late frames spent their time as follows:
+
+| Leg, mean ms of the late frames | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| Waiting in the load generator | 7 | 5 | 5 |
+| Publisher to relay, and relay to viewer | 73 | 68 | 46 |
+| Relay and worker | 74 | 77 | 70 |
+| Waiting in the viewer | 35 | 32 | 51 |
+
+For comparison, a bare load ran on the same hosts for 30 s before and after: 4,762 requests of 12,500 bytes a second on each host,
+over 60 connections, with replies of 700 bytes and no hedging.
+
+| | Before | After |
+| --- | --- | --- |
+| Round trips over 120 ms, per million | 1,649 | 2,696 |
+| p99 round trip of the median host, ms | 36 | 30 |
+
+![Timeline of run 2](../docs/images/scale-timeline.png)
+
+#### On noisy hosts
+
+The same 252 hosts for all three runs, with `--load-threads 2`. **Ejection does not help here, because the clients share their relay's starved host:** a
+moved stream crosses that host's link twice instead of once. Runs 1 and 3 ejected such relays.
+
+| | Run 1 | Run 2: release 0.3.0 | Run 3 |
+| --- | --- | --- | --- |
+| Relay hosts with over 40% steal | 5 | 8 | 15 |
+| Blanks per million | **17,344** | **10,716** | **39,709** |
+| Of those, on the ten worst client hosts | 85% | 98% | 82% |
+| Client hosts without a blank, of 200 | 126 | 153 | 113 |
+| Blanks per million on client hosts with under 10% steal | 94 | 35 | 612 |
+| With 10 to 20%; 20 to 30% | 6,161; 11,746 | 316; 775 | 128; 1,731 |
+| With 30 to 40%; over 40% | 61,622; 441,429 | 5,040; 256,358 | 55,736; 462,230 |
+| Frames that a relay shed or could not finish | 54,309 | 346,031 | 97,948 |
+| p99 delay, ms | **228** | **144** | **709** |
+| Shed; refused streams | 11; 0 | 1,112; 0 | 393; **2** |
+| Quarantines of workers without an injected fault | 329 | 860 | 622 |
+
+The two refusals were timeouts. Run 3 also delivered 229 frames more than 5 s after their stream's end.
+
+### Outages at that load
+
+`scenarios/scale/outages.toml` also kills every controller for 25 s, and one failure domain of 10 relays in that time. In one run
+of release 0.3.0 on quiet hosts, 5,926 frames per million were blank and the p99 delay was 94 ms. Two hosts that lost over 40% of their time to
+other tenants had 89% of the blanks, and their relays shed streams for up to 40 s. The median host had none. Admission resumed
+5.7 s after the controllers had started.
+
+### Remote clients
+
+With `--remote-clients` each frame crosses the network three times. `scenarios/scale/remote_clients.toml` is the evening peak
+at a lower frame rate; one run each of release 0.3.0 on quiet hosts. Neither rate meets the limits.
+
+| Frames/s in total | Blanks per million | p99 delay, ms |
+| --- | --- | --- |
+| 240,000 | **1,807** | **75** |
+| 400,000 | **6,155** | **126** |
+
+### Ten gray relays
+
+`scenarios/scale/ten_gray_relays.toml` has 160,000 frames/s. It ran on 252 noisy hosts, with remote clients on the 120 that had been quietest; runs 2 and 3 left out one more.
+No stream was refused or shed. The fault costs about 2,000 frames, nearly all in its first second. The rates before and after it vary with the client hosts that are starved at the time.
+
+| Blanks per million | Run 1 | Run 2 | Run 3 | Mean |
+| --- | --- | --- | --- | --- |
+| Before the fault | 2,038 | 1,825 | 404 | 1,422 |
+| In its first 3 s | 6,510 | 5,485 | 4,098 | 5,364 |
+| Afterwards | 2,253 | 256 | 1,790 | 1,433 |
+| The whole run | **2,527** | **1,456** | **1,341** | |
+
+### The control plane
+
+`scenarios/control_plane.toml` has the same nodes and streams with few and small frames, on 64 hosts of 4 cores. Each client has its
+own TLS connection to a controller. No run below shed a stream or had a false quarantine.
+
+| Three runs each | Release 0.3.0, quiet hosts | Noisy hosts |
+| --- | --- | --- |
+| Blanks per million | 0.6 / 6.7 / 0.8 | **1,548** / 417 / **1,057** |
+| Moved streams, of which 200 lost their relay | 246 / 247 / 246 | **4,094 / 2,222 / 4,362** |
+| p99 admission at 1,600 a second, ms | 81 / 160 / 172 | 154 / 175 / 549 |
+| p99 face write, ms | 61 / 63 / 53 | 110 / 103 / 101 |
+| Most worker connections of a relay | 53 / 43 / 53 | 54 / 50 / 46 |
+| Busiest controller, cores | 0.32 / 0.29 / 0.26 | 0.31 / 0.31 / 0.31 |
+
+On the noisy hosts, at most ten had any blank, their relays were ejected, and blank runs lasted **1.3 to 2.7 s**. One run of release 0.3.0 there had
+8,390 blanks per million, 660 shed streams and 341 false quarantines.
+
+Give each controller a host of its own. Importing 1 million creators takes 87 to 109 s.
+
+### Host and network faults
+
+These runs are of release 0.1.0. `scenarios/scale/host_faults.toml` on 16 hosts of 2 cores: 160 streams, 4 relays, 24 workers and 50 face writes/s
+for 130 s, with two gray workers twice. One run for each row; blanks and delays cover the whole run. Every
+invariant holds, all 6,200 writes are acknowledged, and quarantine takes at most 61 ms.
+
+| Fault | Blank frames of 595,200 | p99, p99.9 delay, ms | p99 write, ms |
+| --- | --- | --- | --- |
+| None | 0 | 37, 48 | 39 |
+| Power loss on all three store hosts, restarted after 7 s | 0 | 41, 61 | 9,634 |
+| All three store disks full for 26 s | 0 | 47, 86 | 26,608 |
+| Clocks of all node hosts stepped by 10 minutes, alternately forward and back, then restored | 0 | 40, 61 | 38 |
+| 20 ms round trip and 0.1% loss between relays and workers | 0 | 56, 81 | 37 |
+| One-way partitions of 7 to 8 s, in turn: a relay cannot send; a relay cannot receive; a controller and six workers cannot send | 396, at most 8 in a row | 48, 129 | 3,686 |
+| A relay host and a store host destroyed; the store host replaced with an empty disk; then a second store host lost | 103, all on the 41 moved streams | 39, 88 | 2,023 |
