@@ -7,4 +7,5 @@
 | `NextStreamTest.WatchEndsWithTheNextStreamOrItsDuration` | Stricter: it no longer accepts `UNAVAILABLE`. | |
 | `election_blanks_first_frames_of_subscription.py` | No expected failure any more. | |
 | `AdmissionQueueTest.QueuedRequestIsSentOnce` | It needs a queue that lasts over 1 s, and the leader now served it in 0.9 s. The store's latency is 35 ms instead of 20. | The same assertions |
+| `ConcurrencyLimitTest`, 2 tests | Deleted with the limit that followed the idle time, which no release had. | `AdmissionQueueTest.RoundTripsDoNotLimitTheRate` and `RetryTimeFollowsTheQueue` |
 | `NameResolutionTest.TriesTheNextAddressAfterARefusalAndAfterSilence` | Its set-up fills a listener's backlog with one connection, which now completes with its first segment. It sends a byte. | The same assertions |

@@ -131,15 +131,92 @@ The frontends, the queue and the client's changes were not measured apart from e
 Of simulator seeds 13 to 600, ten failed, on two builds. Six are a successor that waits up to 7.9 s for its confirmation (144, 290, 291, 454, 481, 585); four of those six fail without these changes too. Two fill the pool after a loss of workers (23, 134).
 Seed 104 is not ready after 90 s, as before, and in 178 a stream stays shed without controllers. Seeds 114 and 207 pass, without a change that was aimed at them.
 
+## The second pass: where the time goes
+
+### The roofline of one start
+
+On an idle Emerald Rapids core, with everything in the CPU cache:
+
+| Term | µs | Of which arithmetic |
+| --- | --- | --- |
+| A server's handshake | 213 | About 105: two X25519 operations and a signature |
+| A client's handshake | 573 | About 235: two X25519 operations and two verifications. OpenSSL 3.0's certificate decoder is 28% of the instructions. |
+| Three of each | 2,360 | 1,020 |
+
+At 8,000 a second, 32 hardware threads have 4,000 µs for each start, and a thread whose sibling is busy is slower than an idle core. So the handshakes alone nearly fill one machine, before 12 face loads and the kernel.
+Measured there, a stream costs the generator 6.9 ms. One machine can therefore only show the controllers' cost, and the rate needs many hosts.
+
+The leader's loop is the one serial term: 125 µs at most. It ran about 400,000 instructions for each start, in a flat profile: callgrind on the simulator showed 23% in `malloc` and `free`, and 80,000 in three calls of `HMAC()`.
+On the hosts no function had over 6% of the samples, and the largest ones were cache misses and page faults.
+
+### Changes
+
+| Change | Gain by itself |
+| --- | --- |
+| **Up to 2,000 running requests instead of 512** | From 2,200 to 5,300 starts a second in `reconnect_storm.toml`, on different hosts; see below |
+| An OpenSSL library context for each thread | Four threads, µs for a handshake: the server from 293 to 220, the client from 812 to 594. One `SSL_CTX` for each thread in a shared library context gave only 266 and 731. |
+| mimalloc | The leader's loop took 185 µs for a grant with glibc's allocator preloaded (one run), and 143 to 164 with mimalloc. A client's handshake takes 10% less; jemalloc equals it there. |
+| One HMAC context for each thread | Not measured alone |
+| Three registry requests for a start instead of five; hash tables instead of trees; statuses of reserved streams without their assignment; fewer scans of waiting requests | Not measured alone |
+| Finished shares a segment with the request, close_notify with the FIN, and two pure acknowledgments go | Not measured alone. The hosts' segment counts did not fall while they were overloaded. |
+
+All but the first row together, three alternating runs on one machine at 8,000 offered grants a second:
+
+| | Before | After |
+| --- | --- | --- |
+| Grants a second | 3,039 / 3,142 / 3,366 | 3,078 / 3,494 / 3,764 |
+| The leader's loop, µs for each | 207 / 187 / 187 | 164 / 145 / 143 |
+| Whole starts a second, of 3,000 offered; one run | 1,425 | 1,499 |
+
+That machine had only 2 to 5 idle threads, and the leader's loop was half idle. These figures are not comparable with the earlier tables: the load now runs at nice 5, and CPU times are of the storm's last 3 s.
+In the later build each load process also connects from its own loopback address, because 36,000 connections from 127.0.0.1 to one controller would exhaust the ephemeral ports.
+With one core for each controller it gave 3,257 grants a second of 5,000 offered, and 3,038 of 12,000: 93%, where an earlier run had 66% with a saturated generator.
+
+Rejected: huge pages for the controllers (`MIMALLOC_LARGE_OS_PAGES=1`) took the loop from 164 to 159 µs and from 143 to 129, and changed nothing in the scenario on many hosts.
+A provider that hides OpenSSL's unused decoders would speed up mainly the generator, and OpenSSL 3.2 is reported to cache them; it was not built.
+
+### A wrong turn: a limit that followed the loop's idle time
+
+To keep iterations short for leases and overrides, I let the limit fall toward 256 while the loop had no idle time, and capped it at the starts of 200 ms. That is a trap: small batches cost more for each request, so the loop stays busy and the limit stays low.
+Slow relays also hold their requests' slots. I took the unchanged 2,200 a second for the CPU limit of slow hosts, and profiled twice more, before logging the limit and the idle time showed otherwise.
+
+The question for many hosts: one machine cannot generate the load, so which of the round trips, the packets and the leader's loop limits controllers on hosts of their own? 40 hosts, 100 relays, 8,000 offered grants a second, in the order of the runs:
+
+| Limit | Grants a second | p99 admission, s | p99 write, ms | Mean steal |
+| --- | --- | --- | --- | --- |
+| Adaptive; it was 700 to 1,050 | 5,700 | 1.8 | 167 | 9% |
+| 2,000 | 7,800 | 0.36 | 196 | 9% |
+| 2,000, with huge pages | 7,800 | 0.31 | 119 | 8% |
+| 1,000, with huge pages and iterations of 4 ms | 5,500 | 1.9 | 211 | 10% |
+| Adaptive | 4,100 | 4.3 | 245 | 13% |
+
+So the lower limit did not even help the writes. What remains of it is a cap at the starts of 400 ms: with a fixed 2,000, the loads from a slow store time out (`RetryTimeFollowsTheQueue`).
+
+### Every run of `reconnect_storm.toml`
+
+None passed, and none had a wrong frame or a lost write. Each cluster had other hosts, except for the last two runs. Steal is the mean of the best 90% of the load hosts.
+
+| Build | Controllers' cores | Steal | Starts a second | Refused | p50; p99 admission, s | p99 write, s | Blanks per million |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Before | 4 | 7% | 2,000 | 2,590 | 3.2; 10 | 0.22 | 9,021 |
+| Adaptive limit, mimalloc, TLS contexts, segments | 4 | 18% | 1,500 | 7,449 | 3.3; 9.9 | 9.5 | 16,975 |
+| And the leader's other savings | 8 | 12% | 2,100 | 3,024 | 3.2; 10 | 2.3 | 22,186 |
+| The final limit | 8 | 12% | 5,300 | 137 | 0.85; 4.3 | 0.48 | 29,884 |
+| The same, with huge pages | 8 | 14% | 5,100 | 0 | 0.87; 4.0 | 2.6 | 27,726 |
+
+In the fourth run the leader's loop was full, at about 170 µs for each start, including its work for 200 relays and 3,000 workers and about 11,000 standby replacements in the whole run. That run also had 1,356 overdue frames.
+The blanks are on the worst hosts: the median one had 0 to 38 per million. The simulator runs the scenario's storm with a p99 admission of 18 ms at a tenth of its CPU costs, so no pacing or batch limit is below 8,000 a second.
+
+[scale.md](../docs/results/scale.md#reconnect-storms) has five runs with 100 relays on 62 hosts. A sixth, of 8,000 grants a second without a fault, had a p99 of 1.3 s.
+
 ## Left to do
 
-- **8,000 a second.** A grant costs the controllers 1.0 to 2.0 ms, against about 0.2 ms for one server handshake on an idle core. Under overload a client opens up to three connections, and all frontends wake for each. Profile that on an idle machine, with the generator on other hosts. Then cut the leader's loop from 170 to under 120 µs: each start takes two rounds of messages with each relay, and the face could travel with the assignment.
-- **90% of the goodput in an overload.** A frontend could tell a client to wait before its handshake only by closing the connection, so longer attempt timeouts during the handshake are the next thing to try.
+- **8,000 a second with 200 relays** needs a leader's loop that is a third cheaper on such hosts. No single term is large. Moving the nodes' sockets and TLS to another thread would take about 30% off it.
+- With the leader killed at 8,000 a second, two controllers must take all handshakes and a backlog of 14,000, and the p99 is 6.3 s.
+- Face writes and `force-black` take two to three times as long while the leader's loop is full, because each of their steps waits for one of its iterations.
+- A start loads the face on six workers from each of its two relays. That, and 4 threads for 100 idle relays, are the cluster's largest costs on one machine.
+- While controllers run a tenth of the time, 1,000 offered grants a second yield only 14. Their idle work for 100 relays takes most of their time.
 - A successor waits for the leases of restarted controllers, also when every relay is connected and has closed its predecessor. The leader could ask all lease holders instead, with `ReleaseConfirmation`. That needs the Spin model first, as does `is_opening_unknown`.
 - The Python client sends a request on every connection whose handshake completes, and ignores `is_authoritative`.
 - The erasure of a deleted creator's streams is lost if every controller restarts within its delay.
 - The simulator charges handshakes to the controller's one thread, so it underestimates a storm's rate.
-
-## On many hosts
-
-The question: one machine cannot generate 8,000 whole starts a second. Do three controllers on hosts of their own admit them, and if not, which of the store's round trips, the packets and the leader's loop is the limit?
