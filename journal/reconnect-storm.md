@@ -153,7 +153,7 @@ On the hosts no function had over 6% of the samples, and the largest ones were c
 
 | Change | Gain by itself |
 | --- | --- |
-| **Up to 2,000 running requests instead of 512** | From 2,200 to 5,300 starts a second in `reconnect_storm.toml`, on different hosts; see below |
+| **Up to 2,000 running requests instead of 512 or the adaptive limit** | From 2,100 to 5,300 starts a second in `reconnect_storm.toml`, on different hosts; see below |
 | An OpenSSL library context for each thread | Four threads, µs for a handshake: the server from 293 to 220, the client from 812 to 594. One `SSL_CTX` for each thread in a shared library context gave only 266 and 731. |
 | mimalloc | The leader's loop took 185 µs for a grant with glibc's allocator preloaded (one run), and 143 to 164 with mimalloc. A client's handshake takes 10% less; jemalloc equals it there. |
 | One HMAC context for each thread | Not measured alone |
@@ -178,16 +178,16 @@ A provider that hides OpenSSL's unused decoders would speed up mainly the genera
 ### A wrong turn: a limit that followed the loop's idle time
 
 To keep iterations short for leases and overrides, I let the limit fall toward 256 while the loop had no idle time, and capped it at the starts of 200 ms. That is a trap: small batches cost more for each request, so the loop stays busy and the limit stays low.
-Slow relays also hold their requests' slots. I took the unchanged 2,200 a second for the CPU limit of slow hosts, and profiled twice more, before logging the limit and the idle time showed otherwise.
+Slow relays also hold their requests' slots. I took the unchanged rate for the CPU limit of slow hosts, and profiled twice more, before logging the limit and the idle time showed otherwise.
 
 The question for many hosts: one machine cannot generate the load, so which of the round trips, the packets and the leader's loop limits controllers on hosts of their own? 40 hosts, 100 relays, 8,000 offered grants a second, in the order of the runs:
 
 | Limit | Grants a second | p99 admission, s | p99 write, ms | Mean steal |
 | --- | --- | --- | --- | --- |
-| Adaptive; it was 700 to 1,050 | 5,700 | 1.8 | 167 | 9% |
-| 2,000 | 7,800 | 0.36 | 196 | 9% |
+| Adaptive; it was 700 to 1,050 | 5,600 | 1.8 | 167 | 9% |
+| 2,000 | 7,500 | 0.36 | 196 | 9% |
 | 2,000, with huge pages | 7,800 | 0.31 | 119 | 8% |
-| 1,000, with huge pages and iterations of 4 ms | 5,500 | 1.9 | 211 | 10% |
+| 1,000, with huge pages and iterations of 4 ms | 5,400 | 1.9 | 211 | 10% |
 | Adaptive | 4,100 | 4.3 | 245 | 13% |
 
 So the lower limit did not even help the writes. What remains of it is a cap at the starts of 400 ms: with a fixed 2,000, the loads from a slow store time out (`RetryTimeFollowsTheQueue`).
