@@ -44,6 +44,25 @@ On the other half, true matches rose from 85.8% to 88.0% with one photograph, an
 | Whitening by the covariance within people | The same as the mean face alone |
 | A separate distance for small probes | Their thresholds are only 0.01 lower |
 
+## Second round
+
+A fourth encoding had only 153 frames, and the trace showed why. After one marginal match the gateway examined other faces only four times a second, and the man had walked out of the box that made him the creator. The schedule now follows
+tracks, and the relay says which faces resemble someone. That gave 162 to 166 in replay before the rule against [dissolves](dissolves.md), which costs 3 to 5 frames where he turns away.
+
+Offline, at the unchanged match distance, with the frames that remain after that rule in brackets:
+
+| Change | Three encodings | A second clip of him, `face-demographics-walking` | LFW's tuning half: true matches; false ones in 47 million |
+| --- | --- | --- | --- |
+| One mean of the sharp and the small copy | 162 (158), 158 (152), 162 (157) | 54 (48) | 87.7%; 255 |
+| The nearer of the two | 163 (159), 163 (157), 163 (159) | 57 (50) | 90.1%; 247 |
+| One mean, and the last 4 embeddings of a face under 64 pixels averaged | 167 (163), 165 (160), 163 (158) | 58 (53) | |
+| **Both** | 169 (165), 167 (164), 170 (166) | 59 (53) | |
+
+- Choosing the view by the probe's size was no better than taking the nearer one, and I had predicted 167 from it. A bonus of 6% for the small view gave 168, but 412 false matches.
+- Averaging had failed in the first round because its gate was a cosine of 0.81, which successive embeddings of a small face rarely reach. It is now 0.6, far above any pair of different people.
+- A lower threshold for a track that has just matched would have gained 3 frames, and made the relay report matches that are none. Not built.
+- Both views are stored as int16, so six persons with five photographs still fit in 16 KiB.
+
 ## Left to do
 
-Store the sharp and the small embedding separately, and compare each probe with the one of its size. By the rows above, that gives about 91% on LFW and 167 frames. It needs a new field and 3 KiB more in a reference.
+Everything here is still fitted to one man. No footage of another distant, registered person was available.

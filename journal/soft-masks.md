@@ -32,7 +32,13 @@ The shares of visible scenery fell too, mostly because the earlier ones predate 
 A viewer's recording of the corridor showed only a sliver of the face after the first match. The history holds every face of a frame without a match, except the one at the creator's position, and it compared
 all earlier frames with the newest position. Someone who walks had left that behind. Each frame is now compared with the next one. The audit log cannot show this, because a gateway applies the history after the relay's record.
 
+## Covers with their own colors
+
+In real footage a cover from the scene's five colors was still a gray slab, and a frame remained around the creator's head. A cover now has its own grid of at most 6 cells across, so a face has about 3 x 4 samples,
+fewer than the largest face has in the obscured scene. Covers that touch share the largest cells, so that a small false box cannot sharpen a part of a large face. Around a shown person's head the cells are a sixth of the widest face there.
+It takes no longer, because the shoulders and the neck are no longer drawn under a visible scene.
+
 ## Left to do
 
 - A segmentation model on the gateway would allow sharp hair and shoulders.
-- Under `strangers` a faint frame remains around the creator's head.
+- A rotated copy sometimes takes a whole torso for a face, and its cover then hides the creator. Without scores in the plugin interface, such a box cannot be told from a large sideways face.

@@ -155,3 +155,27 @@ Three of 30 workers have the fault, or all of them with `all_`. It affects every
 is one run of 27,000 frames of 12,500 bytes on a real cluster with 2 relays and 10 failure domains, on 8 virtual cores
 of an AMD EPYC (Zen 5), from `bench/verification_table.py --jobs 2`. At this low load most relay CPU is wake-ups;
 compare the columns, and do not size relays from them.
+
+## Figures and rules that the manual no longer has
+
+The first 0.3 s of each onset, from `witness-leaks RATE ONSETS FRAMES FRAMES_PER_SECOND FAULTY_FRACTION`:
+
+| Skip rate | Faulty workers | Frames/s of the relay | Onsets | Leaks |
+| --- | --- | --- | --- | --- |
+| 100% | 10 to 70% | 30 to 300 | 55,000 | 0 |
+| 100% | 5% | 1,000 | 3,000 | 0 |
+| 50% | All | 30 | 10,000 | 44 |
+
+- A quorum of *q* misses the same one of *s* strangers with probability *s* (*p* / (*s* + 7))^*q*, at a skip rate *p*. The quorum also keeps the expected leaks of one onset under 10⁻⁴.
+- The dispatches per frame were 3.00, 3.40, 4.02, 5.59 and 2.22 at skip rates of 0.001% to 10%. The blanks at 1% ran out of their six attempts, because a worker's fault discards its votes on other frames; with 600 workers they are 440 per million.
+- From the fourth fault of an episode on, a relay predicts the quorum that this rate will require, and admission uses the median of the relays' predictions.
+- If two failure domains return the same differing copies, the input is at fault: the frame is black, and only its stream's first such result counts.
+
+The verification itself, from `build/release/bin/verifier-cost` on one virtual core of a busy AMD EPYC (Zen 5), for whole
+results of 12,556 bytes (the fastest of nine rounds):
+
+| Relay µs per frame | In the CPU cache | In no cache |
+| --- | --- | --- |
+| `checker` | 1.7 | 5.8 |
+| `witness`, stand-in | 5.3 | 11.3 |
+| `witness`, opaque example | 11.9 | 15.0 |

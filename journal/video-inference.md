@@ -36,6 +36,12 @@ For `strangers`, a worker's whole attempt went from 34 to 14 ms. The four rotate
 
 The weights are shared by all detectors of a process, so sixteen streams read one copy of SFace's 19 MB.
 
+## Depthwise layers in int16
+
+YuNet's depthwise layers took a third of its time, in f32. They now multiply int16 by fractions with `vpmulhrsw`, and the layer before each scales its channels so that no weight exceeds 1. A detection of 640 x 416 fell from 4.6 to 4.05 ms, and with AVX2
+from 8.7 to 8.05 (minima of 150, alternating). I had expected twice that gain: the dense layers now round their outputs, and the rows still exceed the L1 cache. The rounding noise of a layer is three times as large.
+In 99 photographs of crowds, 1,546 of 1,565 boxes stayed within a pixel.
+
 ## Left to do
 
 - SFace in int8 with a scale for each pixel would save about 2.7 ms of an embedding, or 0.04 cores of a stream.

@@ -30,7 +30,7 @@ def main() -> None:
         while not cluster.read_gateway_metrics()['frames_total{outcome="verified"}'] and phone.poll() is None:
             time.sleep(0.1)
         url = cluster.format_url("subscribe", 1)
-        viewer = cluster.start_ffmpeg("-i", url, "-c", "copy", arguments.recording)
+        viewer = cluster.start_ffmpeg("-i", url, "-c", "copy", "-flush_packets", 1, arguments.recording)
         phone.wait()
         viewer.terminate()
         print(f"""{cluster.read_gateway_metrics()['frames_total{outcome="black"}']:.0f} black frames""")
