@@ -49,6 +49,11 @@ The remaining frames had the embedding of a blend of 40%. The tracker compared o
 
 With it, none of 350 blends of 50 to 59% was shown. A reuse that depends on the match's margin was not built: the margin arrives two frames late, which is a fifth of a short dissolve.
 
+## The first run on other people
+
+It showed 1 of 1,590 frames of LFW from 50%, and 5 of 212 in dissolves between two real videos, one of them at 72%. In those the faces do not coincide, and the creator's faint face matched again after ten frames without a match.
+My test for a resting similarity had looked only for a higher one. It now demands ten matches within 5%. So those people and videos have influenced the rule, and the manual's figures are from others again.
+
 ## What remains
 
 - A blend is a real mixture. One of 832 still blends of 50% kept 85% of the creator's similarity, because the stranger's photograph had little contrast.

@@ -61,6 +61,8 @@ Offline, at the unchanged match distance, with the frames that remain after that
 - Choosing the view by the probe's size was no better than taking the nearer one, and I had predicted 167 from it. A bonus of 6% for the small view gave 168, but 412 false matches.
 - Averaging had failed in the first round because its gate was a cosine of 0.81, which successive embeddings of a small face rarely reach. It is now 0.6, far above any pair of different people.
 - A lower threshold for a track that has just matched would have gained 3 frames, and made the relay report matches that are none. Not built.
+- The mean of three sharp views is closer to relatives: on the tuning half, the distances for 1 false match in 200,000 were 1.016, 0.990 and 0.991 for one, three and five photographs. The product now subtracts 0.038 (1 - 1/n).
+  I looked at that only after the other half had shown 1 in 313,000 for three photographs at the old 1.002.
 - Both views are stored as int16, so six persons with five photographs still fit in 16 KiB.
 
 ## Left to do

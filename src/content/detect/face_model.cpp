@@ -15,8 +15,8 @@ namespace {
 
 // Further photographs help most where one alone would not match, so their limit exceeds the match distance.
 constexpr float kMaxEnrollmentDistanceRatio = 1.22F;
-// For each further photograph. A mean with less noise is also closer to relatives.
-constexpr float kDistanceStep = 0.0075F;
+// For very many photographs. A mean with less noise is also closer to relatives.
+constexpr float kMaxDistanceReduction = 0.038F;
 
 float compute_euclidean_distance(const Embedding& first, const Embedding& second) {
   const auto square_difference = [](float left, float right) { return (left - right) * (left - right); };
@@ -54,7 +54,7 @@ bool FaceModel::compares_directions() const {
 
 float FaceModel::get_match_distance(std::size_t photograph_count) const {
   return match_distance -
-         (compares_directions() ? kDistanceStep * static_cast<float>(photograph_count - 1) : 0);
+         (compares_directions() ? kMaxDistanceReduction * (1 - 1 / static_cast<float>(photograph_count)) : 0);
 }
 
 float FaceModel::compute_distance(const Embedding& face, std::span<const Embedding> enrolled) const {

@@ -16,8 +16,8 @@ constexpr double kMinDuplicateOverlap = 0.8;
 // The recognizer matches some blends of two faces, but with less than this share of one face's own
 // similarity. journal/dissolves.md has the measurements of these constants.
 constexpr float kMinSimilarityRatio = 0.85F;
-// A lower similarity that has kept this share for kHeldPictureCount pictures is from a new pose or light.
-constexpr float kMinRestingRatio = 0.95F;
+// A lower similarity that has changed by less for kHeldPictureCount pictures is from a new pose or light.
+constexpr float kMaxRestingChange = 0.05F;
 // A narrower face can be dissimilar for lack of detail alone.
 constexpr int kMinDissimilarFaceWidth = 48;
 
@@ -186,7 +186,7 @@ bool RegionHistory::is_match_steady(StreamId stream, SequenceNumber sequence, Pi
                                     FaceVersion face_version, const ShownFace& shown) {
   const Pictures& pictures = get_pictures(stream);
   float max_similarity = shown.similarity;
-  float max_held_similarity = shown.similarity;
+  bool is_resting = true;
   std::optional<std::uint64_t> lower_age;  // Of the latest picture with a much lower similarity.
   std::optional<std::uint64_t> stranger_age;
   for (std::uint64_t age = 1; age <= std::min(to_integer(sequence), kMatchPictureCount); ++age) {
@@ -201,8 +201,8 @@ bool RegionHistory::is_match_steady(StreamId stream, SequenceNumber sequence, Pi
     const ShownFace* earlier = find_person(boxes->shown_faces, shown.person_key);
     const float similarity = earlier != nullptr ? earlier->similarity : 0;
     max_similarity = std::max(max_similarity, similarity);
-    if (age <= kHeldPictureCount) {
-      max_held_similarity = std::max(max_held_similarity, similarity);
+    if (age <= kHeldPictureCount && std::abs(similarity / shown.similarity - 1) > kMaxRestingChange) {
+      is_resting = false;
     }
     if (!lower_age && similarity < kMinSimilarityRatio * shown.similarity) {
       lower_age = age;
@@ -215,8 +215,7 @@ bool RegionHistory::is_match_steady(StreamId stream, SequenceNumber sequence, Pi
       stranger_age = age;
     }
   }
-  const bool is_falling = shown.similarity < kMinSimilarityRatio * max_similarity &&
-                          shown.similarity < kMinRestingRatio * max_held_similarity;
+  const bool is_falling = !is_resting && shown.similarity < kMinSimilarityRatio * max_similarity;
   // After a cut or an occlusion, the similarity jumps. In a dissolve it rises during all of the time since.
   const bool is_rising = stranger_age && lower_age && 2 * *lower_age <= *stranger_age;
   return !is_falling && !is_rising;

@@ -70,6 +70,12 @@ TEST_F(DissolveTest, TurnedHeadIsShownOnceItRestsOrTurnsBack) {
   EXPECT_TRUE(is_shown(0.8F));
 }
 
+TEST_F(DissolveTest, LateBlendThatMatchesAgainIsNoNewPose) {
+  count_shown_pictures(0.8F, 20);
+  count_shown_pictures(0.4F, 15);
+  EXPECT_FALSE(is_shown(0.5F));
+}
+
 TEST_F(DissolveTest, CreatorIsShownAtOnceAfterACutOrAnOcclusion) {
   count_shown_pictures(0.1F, 5);
   EXPECT_EQ(count_shown_pictures(0.6F, 40), 40);
