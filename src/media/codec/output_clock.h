@@ -28,7 +28,9 @@ class OutputClock {
     if (!picture_time_ || timestamp + offset_ <= *picture_time_) {
       offset_ = position - timestamp;
     } else if (timestamp + offset_ > position + kTolerance) {
-      offset_ = position + kTolerance - timestamp;
+      const bool is_jump = timestamp + offset_ - *picture_time_ > 2 * interval_ + kSoundPieceDuration;
+      offset_ = std::max(position + kTolerance, is_jump ? *picture_time_ + kSoundPieceDuration : Time()) -
+                timestamp;
     } else {
       interval_ = std::min(timestamp + offset_ - *picture_time_, kMaxGap);
     }
@@ -61,6 +63,8 @@ class OutputClock {
   static constexpr Time kTolerance = 30ms;
   // A frame that waits for its hedge loses no sound.
   static constexpr Time kMaxSoundDelay = std::chrono::duration_cast<Time>(kFrameDeadline);
+  // A picture's last piece of sound outlasts it by up to this, and must not play after a jump.
+  static constexpr Time kSoundPieceDuration = 24ms;
   static constexpr Time kMaxGap = 1s;
   static constexpr Time kFillerInterval = 100ms;
   static constexpr Time kWindow = 2s;

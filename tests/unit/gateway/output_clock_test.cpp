@@ -54,6 +54,13 @@ TEST_F(OutputClockTest, StallIsFilledWithSilenceAndThenWithPictures) {
   EXPECT_FALSE(clock.find_silence_end(now));
 }
 
+TEST_F(OutputClockTest, JumpLeavesTimeForThePreviousPicturesSound) {
+  send_pictures(10);
+  const Time time = send_pictures(1, 1ms);
+  timestamp += 500ms;
+  EXPECT_GE(send_pictures(1, 1ms), time + 22ms);
+}
+
 TEST_F(OutputClockTest, NextStreamContinuesTheTimeline) {
   send_pictures(100);
   timestamp = {};
