@@ -81,13 +81,15 @@ An RTMPS viewer had -16 to 23 ms throughout that run, which ended with stalls an
 On the final code, a phone whose sound led by 100 ms sent for 11 minutes at 30 frames/s, with a stall of 3 s after 10.5 minutes and no reconnection. None of 19,557 frames was lost.
 AAC was -4 to 0 ms from its picture, and Opus 10 to 11 ms by the sender reports. The delay to the RTMPS viewer had a p50 of 18 ms and a p99 of 79.
 
-## Left to do
+## The run of 30 minutes
 
-1. The run of 30 minutes, on dedicated cores: `tests/integration/gateway_check.py --seconds 1800 --fps 30 --height 720`. Ten minutes with `--extra-viewers browser` belong there too.
-2. Chromium's offset after a reconnection. MediaMTX numbers Opus packets without gaps, so each gap between two streams is a step in the sender reports.
-3. SRT: a refusal by the cluster comes after the handshake, and `strangers` needs the sequence numbers in the decoder.
-4. Fill a gateway, and check the limit of 75% against blanks.
-5. Viewers must use their phone's host, so the loss of that host disconnects them. The controllers and the status page do not know gateways.
-6. Real phones, OBS, lossy links, and the units under systemd.
-7. HLS segments after a `force-black` that the gateway does not see ([gateway-ingest.md](gateway-ingest.md#viewers)).
-8. `examples/mediamtx` still serves `publish` and `subscribe`.
+Two streams of 720p at 30 frames/s, with 307 faults, on 6 cores of a host with a load average of 120 to 260. No picture or sound broke P1 to P5 or a `force-black`, no viewer was disconnected, and the 72 recoveries took 0.40 to 1.67 s.
+**The run failed on lost frames**: 4,418 of 51,266 were blank, and 228 hid the creator.
+
+| Finding | Cause |
+| --- | --- |
+| Runs of black frames that no relay had answered black, mostly in the last ten minutes, with or without a fault | The p99 delay was 540 to 650 ms, so the masks expired on the gateway's host. It began with other work on the same cores; that this is the whole cause is not shown. One stream of 360p lost 2 of 20,033. |
+| The creator was hidden for up to 4 frames longer than allowed, after about a fifth of the swaps | Probably the longer period of the survey of hidden faces |
+| 39 pictures with sound up to 174 ms off | A jump of the [output clock](gateway-output-clock.md), since fixed |
+
+[gateway-capacity.md](gateway-capacity.md) has the relay's pause, and what is left to do.

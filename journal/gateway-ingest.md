@@ -51,7 +51,7 @@ Their tokens are checked by a process of its own. Inside `media-server` it would
 
 An HLS viewer who connected after a `force-black` still got up to 6 s of earlier pictures. MediaMTX has no call that discards segments, and removing the path would disconnect the encoder and every viewer.
 So the authorizer refuses HLS for 9 s. A gateway that is cut off does not learn of the `force-black`, nor does one whose phone has disconnected, and a phone that stalls keeps old segments in the playlist for longer.
-Those three cases are open. The authorizer would have to watch the overrides itself.
+[HLS sessions](bugs/hls-replays-earlier-pictures.md) replaced that.
 
 ## Sandbox
 

@@ -33,6 +33,20 @@ That also shortened the recovery after a reconnection from 0.50 to 0.61 s to 0.3
 
 The first version moved an early picture to the present in one step of 35 ms, which left its predecessor on the screen for 1 ms.
 
+After a jump, the previous picture's last 21 ms of sound played with the new picture, up to 174 ms off. A jump now waits for that piece.
+
+## After ten minutes
+
+| Viewer, through stalls and reconnections | Sound after its picture, ms |
+| --- | --- |
+| RTMPS, AAC; 11.5 minutes | -4 to 41 |
+| Chromium, Opus; the same run | -85 to 91, with a median of -22. 55 of about 335 windows of 2 s were beyond 45, and 34 of those preceded the first fault. |
+| Opus by its sender reports; 2.5 minutes | -9 to 21 |
+| Chromium with hls.js, AAC; 90 s | -92 to -43, and 262 in the first second after its buffer had run empty. The clip itself, played from a file, measures -58 to -43, because the sound is captured before the output's buffer. |
+
+So the gateway's timestamps are within the limit, and Chromium's playback on a host with a load average of 150 is not. It corrects nothing below 30 ms, and its delay grew from 60 to 380 ms over the run.
+Its figures may include the same 45 ms of capture, which has no control for WebRTC. An idle host was not tried.
+
 ## Costs and limits
 
 - While a backlog is made up, for about 1 s after a start or a long stall, a sixth of the sound is cut.

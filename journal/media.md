@@ -184,3 +184,16 @@ by default would have opened new ports on an upgrade, and each loop sends canari
 The p99 of a run of 180 frames is its second worst frame. Of about 120 such runs, three exceeded 150 ms without
 an explanation: 163 ms with YuNet and a stale worker, and 156 and 169 ms with dlib. The relay emits every frame within 140 ms, so the
 rest was spent in `publish`, `subscribe` or the script. The 54 final runs had at most 144 ms.
+
+## Details of the input and output
+
+| Subject | Rule |
+| --- | --- |
+| A file's highest rate | The search ends after 2 s, and a faster part beyond it is slowed down |
+| Live HTTP and TCP | Published at their timestamps; RTMP, SRT, RIST, RTSP, RTP and UDP when they arrive |
+| A gap that could hide a loss | A frame counts as the shortest of the last 32 intervals, so a camera that lowers its rate can hide the scene for that long plus one key frame interval |
+| Zeroed bytes in an H.264 or H.265 recording | They count as a loss, and zeros at the end of a slice as such a gap |
+| Interlacing | The top field is scaled to the full height |
+| RTSP | TCP, or unicast UDP if the server refuses that, with Basic or Digest authentication |
+| A backlog of black frames | `subscribe` encodes one picture a second |
+| `examples/mediamtx` | With `yunet`, the cluster added a median of 51 to 69 ms from an RTMP phone to an RTMP viewer, in three runs of `bench/video/delay.py` |
