@@ -8,7 +8,7 @@ using Timestamp = EmbeddingSchedule::Timestamp;
 // A similar face is examined in every picture for this long, so that it returns at once. That includes a
 // twin, because two faces that match one person hide each other.
 constexpr auto kSimilarFaceRetention = 1s;
-// Between the examinations of one other face, and of any two.
+// Between the examinations of one other face while a similar one is in the picture, and of any two.
 constexpr auto kSurveyPeriod = 250ms;
 constexpr auto kMinSurveyInterval = 80ms;
 
@@ -59,6 +59,9 @@ void EmbeddingSchedule::apply_hint(const FaceHint& hint, Timestamp now) {
 std::vector<FaceTrack*> EmbeddingSchedule::select_tracks(Timestamp now) {
   std::vector<FaceTrack*> selected;
   FaceTrack* oldest = nullptr;
+  const bool has_similar_face = std::ranges::any_of(tracks_, [&](const FaceTrack& track) {
+    return is_recent(track.similar_time, now, kMinSurveyInterval);
+  });
   for (FaceTrack& track : tracks_) {
     if (is_similar(now, track)) {
       selected.push_back(&track);
@@ -68,7 +71,7 @@ std::vector<FaceTrack*> EmbeddingSchedule::select_tracks(Timestamp now) {
     track.recent_embeddings.clear();
     oldest = oldest == nullptr || track.selection_time < oldest->selection_time ? &track : oldest;
   }
-  if (oldest != nullptr && !is_recent(oldest->selection_time, now, kSurveyPeriod) &&
+  if (oldest != nullptr && !(has_similar_face && is_recent(oldest->selection_time, now, kSurveyPeriod)) &&
       !is_recent(survey_time_, now, kMinSurveyInterval)) {
     survey_time_ = now;
     selected.push_back(oldest);

@@ -32,8 +32,8 @@ TEST_F(EmbeddingScheduleTest, OnlyAFaceThatWasSimilarLatelyIsExaminedInEveryPict
   const FaceHint hint{.faces = {kCreator, kStranger}, .similar_count = 1};
   EXPECT_EQ(count_selections(kStranger, hint), 4);
   EXPECT_EQ(count_selections(kCreator, hint), 25);
-  EXPECT_EQ(count_selections(kCreator, {.faces = {kCreator}}), 24);
-  EXPECT_NEAR(count_selections(kCreator, {.faces = {kCreator}}), 3.5, 0.5);
+  EXPECT_EQ(count_selections(kCreator, {.faces = {kCreator}}), 25);
+  EXPECT_NEAR(count_selections(kCreator, {.faces = {kCreator}}), 12.5, 0.5);
 }
 
 TEST_F(EmbeddingScheduleTest, TwinIsExaminedInEveryPictureSoThatBothStayHidden) {
