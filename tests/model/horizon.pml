@@ -1,5 +1,5 @@
 /*
- * The lease horizon of docs/design/leases.md: a replaced controller process that may still run, and its successor.
+ * The lease horizon of README.md: a replaced controller process that may still run, and its successor.
  * Property: once the successor has stopped waiting, no relay holds a lease or delegation of the predecessor.
  *
  * Every step is optional and every answer can be delayed, so the search includes all partitions and pauses. The

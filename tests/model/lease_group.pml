@@ -1,5 +1,5 @@
 /*
- * The lease groups of docs/design/leases.md, for one controller, one relay, one write and three group members.
+ * The lease groups of README.md, for one controller, one relay, one write and three group members.
  * Property: while the relay counts the controller's lease, directly or through the group, it has every write
  * that the controller has confirmed. registry.pml shows that a majority of such leases gives P4.
  *

@@ -1,5 +1,5 @@
 /*
- * The rosters of docs/design/leases.md and one direct force-black.
+ * The rosters of README.md and one direct force-black.
  * Property: once the command has succeeded, every relay with a majority of leases has the override.
  *
  * Every step is optional, so the search includes all partitions, of the administrator too. It has no clock: a lease

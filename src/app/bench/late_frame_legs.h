@@ -8,7 +8,7 @@
 
 namespace privacy_relay::bench {
 
-// The parts of a frame's delay, in order. docs/guides/benchmarks.md defines them.
+// The parts of a frame's delay, in order. bench/README.md defines them.
 inline constexpr auto kLegNames =
     std::to_array<std::string_view>({"generator", "client_network", "relay_and_worker", "viewer"});
 
