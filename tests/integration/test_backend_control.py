@@ -1,4 +1,5 @@
 """A backend's token, the streams of a creator and the audit over HTTP, against a real cluster."""
+import asyncio
 import json
 import signal
 from datetime import datetime, timedelta, timezone
@@ -119,7 +120,12 @@ def test_paused_publisher_cannot_resume_its_ended_stream(shared_cluster):
         assert publisher.wait(20) != 0
         assert [(stream.stream_id, stream.state) for stream in await streams.list_streams()] == [
             (ended.stream_id, "terminated")]
-        audit = await streams.read_audit(start - timedelta(minutes=59), start + timedelta(minutes=1))
+        # The controllers of a new cluster learn the relays' HTTP addresses within seconds.
+        for _ in range(100):
+            audit = await streams.read_audit(start - timedelta(minutes=59), start + timedelta(minutes=1))
+            if audit.intervals:
+                break
+            await asyncio.sleep(0.1)
         assert {interval["stream_id"] for interval in audit.intervals} == {str(ended.stream_id)}
         assert not audit.is_confirmed  # No controller knows which relays ran before the cluster's start.
         with pytest.raises(client.ApiError, match="HTTP 404"):
