@@ -127,6 +127,7 @@ void ScenarioRun::start_load() {
                            .get_subscribe_token = get_token,
                            .transform = cluster_.get_known_transform(),
                            .shares_controller_connections = options_.shares_controller_connections,
+                           .shares_relay_connections = options_.shares_relay_connections,
                            .zone = scenario_.get_zone(index)},
         faces_);
   }

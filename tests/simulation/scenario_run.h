@@ -19,7 +19,8 @@ struct ScenarioOptions {
   // Each cell has the scenario's nodes, and a share of its load. Events and quarantines are of cell 0.
   std::uint32_t cell_count = 1;
   bool shares_controller_connections = false;  // See bench::LoadOptions.
-  double cpu_slowdown = 1;                     // Multiplies every CPU cost.
+  bool shares_relay_connections = false;
+  double cpu_slowdown = 1;  // Multiplies every CPU cost.
   // Each node loses a random fraction of its busy time in stalls, up to this.
   double max_stolen_fraction = 0;
   CoreStalls core_stalls;  // They stop nodes and clients after the warm-up, and end a pause event early.

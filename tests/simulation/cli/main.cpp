@@ -145,6 +145,9 @@ int run_command(int argument_count, char** argument_values) {
   app.add_flag("--share-controller-connections", arguments.options.shares_controller_connections,
                "The streams of a ramp share connections to the controllers")
       ->needs(scenario);
+  app.add_flag("--share-relay-connections", arguments.options.shares_relay_connections,
+               "Publishers share connections to the relays")
+      ->needs(scenario);
   app.add_option("--cpu-slowdown", arguments.options.cpu_slowdown, "Multiplies every CPU cost")
       ->check(CLI::NonNegativeNumber)
       ->needs(scenario);
