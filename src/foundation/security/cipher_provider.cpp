@@ -230,8 +230,7 @@ const OSSL_ALGORITHM* find_ciphers() {
   static const std::array ciphers = {OSSL_ALGORITHM{"AES-128-GCM:id-aes128-GCM:2.16.840.1.101.3.4.1.6",
                                                     "provider=ipsec-mb", functions.data(), nullptr},
                                      OSSL_ALGORITHM{}};
-  static const bool has_vaes = (imb_get_feature_flags() & IMB_CPUFLAGS_AVX512_T2) == IMB_CPUFLAGS_AVX512_T2;
-  return has_vaes && find_gcm_functions() != nullptr ? ciphers.data() : nullptr;
+  return find_gcm_functions() != nullptr ? ciphers.data() : nullptr;
 }
 
 #else

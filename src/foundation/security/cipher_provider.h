@@ -13,7 +13,7 @@ namespace privacy_relay {
 // The property query that prefers the provider's cipher.
 inline constexpr const char* kCipherProviderQuery = "?provider=ipsec-mb";
 
-// The provider's entry point. It offers no algorithm on a processor without VAES and AVX-512. Its cipher
+// The provider's entry point. It offers no algorithm on a processor without AES-NI. Its cipher
 // supports only the calls of TLS 1.3, and fails on any others.
 int initialize_cipher_provider(const OSSL_CORE_HANDLE* core, const OSSL_DISPATCH* core_functions,
                                const OSSL_DISPATCH** provider_functions, void** provider_context);

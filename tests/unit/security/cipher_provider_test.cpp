@@ -77,12 +77,12 @@ class CipherProviderTest : public testing::Test {
  protected:
   void SetUp() override {
 #if defined(__x86_64__)
-    if (__builtin_cpu_supports("avx512vbmi2") && __builtin_cpu_supports("vpclmulqdq")) {
+    if (__builtin_cpu_supports("aes") && __builtin_cpu_supports("pclmul")) {
       ASSERT_EQ(get_provider_name(cipher_.get()), "ipsec-mb");
       return;
     }
 #endif
-    GTEST_SKIP() << "the processor lacks VAES with AVX-512";
+    GTEST_SKIP() << "the processor lacks AES-NI";
   }
 
   CipherPointer cipher_{EVP_CIPHER_fetch(get_tls_library_context(), "AES-128-GCM", kCipherProviderQuery)};
