@@ -52,3 +52,20 @@ administrator, which grants nothing: it already has the admin key.
 One file for each cell would have left all code unchanged, but adding a cell would then change every file differently. `Config::select_cell()` gives the same effect with one file.
 
 Stream IDs have the cell in bits 33 to 39, because `audit --stream`, paging and event IDs need them unique. Those of cell 0 are unchanged.
+
+## What the first version got wrong
+
+- An audit read every cell, so one dead cell left every audit unconfirmed. A shard at its first epoch has never moved, so its owner's relays suffice. The owner confirms the
+  epoch with a linearizable read: a cut-off controller of an earlier owner would otherwise confirm a period without frames.
+- A command whose file lacked a cell printed a list, or wrote a backup, that looked complete. Each now compares its cells with those of a controller.
+- A controller forwarded up to 10,000 requests to a dead cell. Each refused connection visits all of them on the thread that decides (read, not measured). The limit is 1,024, and 16 after a timeout.
+- An import across cells failed with 503: the HTTP server's guard for abandoned requests replied a second time, which only a connection ignores.
+- `admin streams` waited 17 s for a paused cell, because it tried each controller after none had answered the search for the leader. It now takes 2 s.
+
+## Left to do
+
+- A client of 02fe6bb depends on the cell in its configuration, and its `backup` and `audit` silently cover only that cell.
+- An audit of a creator who has moved reads every cell, and a period without frames from before the newest cell's start stays unconfirmed. A history of the shard's owners would fix both.
+- Cell 0 cannot be removed from the configuration, although it can give away all shards.
+- `bench` runs one cell, and no deployment of several has run on many hosts.
+- The status page's warning about draining the last relay counts the relays of all cells.
