@@ -68,4 +68,3 @@ Stream IDs have the cell in bits 33 to 39, because `audit --stream`, paging and 
 - An audit of a creator who has moved reads every cell, and a period without frames from before the newest cell's start stays unconfirmed. A history of the shard's owners would fix both.
 - Cell 0 cannot be removed from the configuration, although it can give away all shards.
 - `bench` runs one cell, and no deployment of several has run on many hosts.
-- The status page's warning about draining the last relay counts the relays of all cells.

@@ -27,12 +27,15 @@ const FOREIGN_OVERRIDE_TEXT = " Another operator, page or command has set this o
 const MAX_REMOVAL_ATTEMPT_COUNT = 10;
 
 let readyRelayNames = [];
+let relayCells = new Map();
 
-export function setReadyRelays(names) {
+export function setReadyRelays(names, relays) {
+  relayCells = new Map(relays.map((relay) => [relay.node_name, relay.cell]));
   readyRelayNames = names;
 }
 
-const isLastRelayDrain = (kind, target) => kind === "drain-relay" && readyRelayNames?.every((name) => name === target);
+const isLastRelayDrain = (kind, target) => kind === "drain-relay" &&
+  readyRelayNames?.every((name) => name === target || relayCells.get(name) !== relayCells.get(target));
 
 // Replaces "*". A function as the replacement keeps "$" in `value` literal.
 const fillTemplate = (template, value) => template.replace("*", () => value);

@@ -138,7 +138,7 @@ function renderCells({ cells }) {
 
 export function renderTables({ overview, workers, relays, overrides, version, fingerprints, error,
   is_complete: isComplete, missing_cells: missingCells }) {
-  setReadyRelays(overview.ready_relays);
+  setReadyRelays(overview.ready_relays, relays);
   const unknownCause = error ?? (missingCells?.length ? `cell ${missingCells[0].cell} does not answer` :
     isComplete ? "" : "no relay has reported to this controller");
   const overrideKeys = new Set(overrides.map(({ kind, target }) => `${kind} ${target}`));
