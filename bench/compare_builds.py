@@ -30,6 +30,7 @@ CASES = {
     "own": Case(OWN_LOAD, baseline="earlier"),
     "gateway": Case(SHARED_LOAD, ("--share-relay-connections", "--gateway-certificate"), "earlier"),
     "shared": Case(SHARED_LOAD, ("--share-relay-connections",), "earlier"),
+    "own_gateway": Case(OWN_LOAD, ("--gateway-certificate",), "earlier"),
     "earlier_viewer": Case(VIEWER_LOAD),
     "viewer": Case(VIEWER_LOAD, baseline="earlier_viewer")}
 

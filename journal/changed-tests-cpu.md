@@ -15,3 +15,5 @@ No test was deleted, and no limit changed.
 | `WritesFullPacketsWithoutWaitingForTheIterationToEnd` | It sends 230,000 bytes instead of 120,000. | The threshold that it tests rose from 112 to 224 KiB. |
 | `TlsSessionTest` | Each test runs with a client, an administrator and a gateway as the peer, instead of a relay. | The first two cover libssl's records, and the third the `RecordLayer`. |
 | `test_paused_publisher_cannot_resume_its_ended_stream` | It repeats the audit query until that has records. Its assertions are unchanged. | It once got no records as the first test of its cluster. The inferred cause is a relay that had not yet sent its HTTP address. |
+| `DeliversMessagesOfEverySizeInOrder` | It creates its payloads before it connects. | With ASan on a loaded machine that took 7.5 s, and the connection's timeout is 4 s. |
+| `CipherProviderTest` | It runs on every processor with AES-NI, and not only with AVX-512. | So does the provider. |

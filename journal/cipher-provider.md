@@ -51,3 +51,5 @@ layer between nodes would save 4 to 7%. That is an estimate from the profile; I 
 
 - libIPSec_MB writes one global error variable on each call. Event loops on different cores share that cache line; the cost is not measured.
 - Later releases of libIPSec_MB may cover processors with 256-bit VAES. The feature test in `find_library_functions()` would then have to widen.
+
+The provider now serves every processor with AES-NI, and the estimate about a record layer was too low: see [node-record-layer.md](node-record-layer.md).

@@ -48,9 +48,38 @@ CPU time for each frame in µs, for one stream at 30 frames/s, in three alternat
 
 So Python takes 2.3 to 2.8 times the C++ commands' time for small frames, where it took about 4 times on this machine. The tick's column is from an earlier set of runs, beside 673 / 742 / 933 and 898 / 720 / 705 before.
 
+## An audit read every stream's records
+
+A hash covered a whole block, so a query for one creator made each relay hash all of its records, and two of them send them. An hour at 6,000 frames/s is 2 GB for each.
+
+| Option | Verdict |
+| --- | --- |
+| An SQLite index by creator | A busy relay has the creator in every block, so it saves nothing there. Elsewhere, an edit of the index would hide records. |
+| Filtering on the relay | It drops the evidence. |
+| **32 buckets by creator in each block, and their hashes under the seal** | Chosen. The index and one bucket prove that the creator's records are complete. |
+
+The index is a further field of the records, which earlier releases skip, and the hash of the whole block stays. Blocks under 12 KB have none. A query no longer notices an edit in another creator's bucket.
+
+`bench/measure_backend_api.py streams`, 60 s of one creator, in ms. The two rows are from different hours on a busy machine.
+
+| | 5 streams | 800 streams on 4 relays |
+| --- | --- | --- |
+| Before | 173 | 1,235 |
+| With the index, and SHA-256 fetched once | 113 | 530 |
+
+So an hour takes about 7 to 30 s, which is still extrapolated. The controller's profile is now flat.
+
+## Enrollment
+
+`bench/measure_backend_api.py faces` on four otherwise unused Zen 3 cores, with SFace. Wall time over HTTP in ms, as the median and the maximum of five calls:
+
+| 0.3 megapixels | 12 | 12 as WebP | 48 | Five of 12 |
+| --- | --- | --- | --- | --- |
+| 370, 399 | 612, 635 | 751, 772 | 873, 898 | 2,837, 2,907 |
+
 ## Left to do
 
-- A start of all store members takes about 45 µs for each face, so about 45 s with a million. With 300,000, 17 of 20 s passed between the start of the store's recovery and its first member's
-  vote. That interval is not profiled.
+- A start of all store members takes 45 to 75 µs for each face. With 200,000 on three busy cores, the second member voted 10 s after the recovery began, the first after 12 and the third after 13. By the code, one member starts etcd twice,
+  and the others each copy the whole database, because no member may trust its own disk. Members that stopped cleanly together could skip that; it needs a change of the recovery protocol.
 - An import reaches 16,000 faces a second. The controller that receives it took 37 µs for each face, and the three etcd members 73 µs together.
-- `audit` is not timed on large logs.
+- An audit reads its windows one after another, and SQLite reads each whole block. Queries by stream ID do not use the index.

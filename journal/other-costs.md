@@ -164,3 +164,52 @@ second had a p99 of 18 to 44 ms in five, and 492 ms with 16% blanks in one, so t
 
 Start-up takes about 20 ms, and the dynamic loader leads its profile: the binary needs 60 shared libraries, about half of them
 through libcurl. Static linking would give up Debian's security updates, so it stays.
+
+## Figures of release 0.2.0
+
+### One relay
+
+`bench/measure_relay.py` with the options shown produces each row, as three runs. The machine is an 8-core Zen 5,
+of which the relay has one core. No frame was wrong, and only the row of 801 streams had blanks, in two runs. Memory
+is the median peak resident set, without the kernel's socket buffers.
+
+| Load | Options | Relay CPU per frame, µs | p99 delay, ms | Memory, MiB |
+| --- | --- | --- | --- | --- |
+| 3,000 frames/s | `--streams 101` | 66, 74, 76 | 27 to 28 | 53 |
+| 15,000 frames/s | `--streams 499` | 40, 44, 46 | 28 to 31 | 151 |
+| 18,000 frames/s | `--streams 601` | 39, 41, 42 | 31 to 33 | 176 |
+| 21,000 frames/s | `--streams 701` | 36, 38, 40 | 32 to 41 | 202 |
+| Beyond the limit | `--streams 801` | 36, 37, 39 | 36 to 121 | 245 |
+| 9,000 frames/s, no service time | `--streams 300 --service-ms 0` | 40, 43, 50 | 2.1, 2.4, 6.2; p50 1.5 to 1.8 | 109 |
+| 1 KB frames | `--streams 601 --frame-bytes 1036` | 32, 33, 34 | 28 to 31 | 52 |
+| 100 KB frames | `--streams 79 --frame-bytes 100108` | 186, 220, 239 | 28 to 31 | 169 |
+| Raw 720p luma | `--streams 11 --frame-bytes 921612` | 1,448, 1,800, 1,845 | 30 to 49 | 228 |
+
+From 101 to 701 streams, memory grows by 255 KiB per stream. Its 15 retained frames take 210 KiB, which leaves 45 KiB.
+
+In steady state, at 15,000 frames/s, the relay calls `malloc` and its variants about 570 times a second, so not per frame.
+A preloaded library counted them.
+
+Cost per frame falls as load rises, because more frames share each system call and wake-up.
+
+### Eight cores
+
+`bench/measure_scaling.py` gives each event loop 400 streams. The workers and the load share the machine, a 32-core
+Zen 3. Each configuration ran three times.
+
+| Configuration | Relay CPU per frame, µs | Efficiency | Runs within the limits |
+| --- | --- | --- | --- |
+| 1 loop, 33 workers | 51, 53, 54 | 100% | 3 of 3 |
+| 1 loop, 260 workers | 56, 58, 63 | 90% | 3 of 3 |
+| 8 independent clusters of 1 loop and 33 workers | 61, 62, 62 | 85% | 17 of 24 |
+| 8 relay processes, 260 workers | 67, 71, 72 | 74% | 1 of 3 |
+| **1 process with 8 loops, 260 workers** | **67, 68, 70** | **77%** | 3 of 3 |
+
+Eight loops cost what eight processes cost; the loss comes from the larger pool and the shared machine.
+
+### Workers
+
+A worker's cost is mostly that of waking twice per frame: 83 to 101 µs in the first five rows of
+[One relay](#one-relay), and 22 to 37 µs with no service time. For 18,000 frames/s, processes that only receive,
+decrypt, transform, wait, encrypt and send took 93 to 98 µs: build the target `bare_workers` and run
+`bare_workers 50 18000`.

@@ -54,7 +54,7 @@ TimePoint read_boot_clock() {
 
 LoopCore::LoopCore(std::shared_ptr<TlsContext> context, const Metrics& metrics)
     : tls_context(std::move(context)),
-      input_scratch(tls_context->get_role() == Role::kClient ? kClientInputScratchBytes : kScratchBytes),
+      input_scratch(is_stream_client(tls_context->get_role()) ? kClientInputScratchBytes : kScratchBytes),
       output_scratch(kScratchBytes),
       max_pending_handshakes(limit_by_descriptors(kMaxPendingHandshakes, 8)),
       // A new anonymous client replaces an old one, which has had its time to show a token.

@@ -21,6 +21,11 @@ namespace privacy_relay {
 // connections among nodes. Nodes raise their soft limit to the hard limit.
 [[nodiscard]] std::size_t limit_by_descriptors(std::size_t connection_count, std::size_t divisor);
 
+// True for the roles that publish and subscribe.
+[[nodiscard]] constexpr bool is_stream_client(Role role) {
+  return role == Role::kClient || role == Role::kGateway;
+}
+
 // The state that an EventLoop shares with its channels, listeners and HTTP endpoints.
 class LoopCore {
  public:
@@ -32,7 +37,7 @@ class LoopCore {
 
   [[nodiscard]] Channel& create_channel(Framing framing, std::string peer_address);
   [[nodiscard]] ChannelGroup& get_group(Role peer_role) {
-    return peer_role == Role::kClient || peer_role == Role::kGateway ? clients_ : nodes_;
+    return is_stream_client(peer_role) ? clients_ : nodes_;
   }
   void set_coalescing_policy(const CoalescingPolicy& policy);
   // For one of `loop_count` loops that together serve a listener whose clients all stay anonymous.

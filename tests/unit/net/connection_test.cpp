@@ -52,12 +52,15 @@ TEST_P(ConnectionPollingTest, ServesALongBatchOfNodesAndClients) {
 }
 
 TEST_P(ConnectionPollingTest, DeliversMessagesOfEverySizeInOrder) {
-  RecordingConnection& outgoing = relay_.connect(address_, Role::kWorker);
+  // Before connecting, because with a sanitizer it can take longer than the connection's timeout.
   std::vector<Buffer> payloads;
   for (const std::size_t size :
        {0, 1, 63, 12'500, 16'371, 16'372, 16'373, 16'384, 300'000, 5, 8'388'604, 0}) {
     payloads.push_back(make_random_payload(size, payloads.size()));
-    outgoing.connection->send(MessageType::kDispatch, to_bytes("head"), payloads.back());
+  }
+  RecordingConnection& outgoing = relay_.connect(address_, Role::kWorker);
+  for (const Buffer& payload : payloads) {
+    outgoing.connection->send(MessageType::kDispatch, to_bytes("head"), payload);
   }
   ASSERT_TRUE(wait_until([&] {
     return !server_.get_connections().empty() &&
