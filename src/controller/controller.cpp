@@ -173,8 +173,8 @@ class Controller::Implementation {
             overrides_,
             [this] { return leader_ != nullptr; },
             [this] { return election_.get_term(); },
-            [this] { return leader_ ? leader_->count_streams_by_shard() : StreamCounts{}; },
-            [this] { return get_status().room_stream_count; }};
+            [this] { return leader_ ? leader_->count_streams_by_shard() : std::nullopt; },
+            [this] { return leader_ ? leader_->count_room() : StreamRooms{}; }};
   }
 
   void handle_shard_change() {

@@ -7,6 +7,7 @@
 
 #include "content/verify/create_verifiers.h"
 #include "controller/registry/shard_ownership.h"
+#include "controller/shards/shard_service.h"
 #include "protocol/relay_identity.h"
 
 namespace privacy_relay::simulation {
@@ -18,6 +19,8 @@ constexpr Duration kStartInterval = 1ms;
 constexpr Duration kReadinessPollInterval = 100ms;
 constexpr Duration kMaxClockOffset = 1000h;
 constexpr std::size_t kKeyBytes = 32;
+constexpr Duration kTransferLatency = 1ms;
+constexpr Duration kTransferTimeout = 3s;
 
 std::string get_host_name(CellId cell, const std::string& name) {
   return cell == CellId{} ? name : fmt::format("{}-{}", get_cell_name(cell), name);
@@ -206,10 +209,34 @@ void SimulatedCluster::start_process(NodeId id, SimulatedNode& node) {
     node.store = store_.create_client(runtime, [&runtime] { return !runtime.is_isolated(); });
     const controller::ControllerOptions options{.index = id.index,
                                                 .ticket_key = std::string(kKeyBytes, 't'),
-                                                .face_key = std::string(kKeyBytes, 'f')};
+                                                .face_key = std::string(kKeyBytes, 'f'),
+                                                .shard_transport = create_shard_transport(runtime)};
     node.controller = std::make_unique<controller::Controller>(
         runtime, *node.store, authorizer_, config_, options, metrics_.with_label("node", runtime.get_name()));
   }
+}
+
+// It stands in for HTTP. A request waits in a paused controller, and is lost if either host is isolated.
+controller::ShardTransport SimulatedCluster::create_shard_transport(SimulatedRuntime& sender) {
+  return [this, &sender](CellId cell, std::size_t controller_index, std::string body, auto on_result) {
+    const auto complete = [pending = std::make_shared<decltype(on_result)>(std::move(on_result))](
+                              const std::string& error, const std::string& response) {
+      if (*pending) {
+        std::exchange(*pending, nullptr)(error, response);
+      }
+    };
+    SimulatedNode& node = other_cells_.at(cell)->get_node(
+        {NodeKind::kController, static_cast<std::uint32_t>(controller_index % bench::kControllerCount)});
+    sender.post_task(kTransferTimeout, [complete] { complete("timed out", ""); });
+    if (node.controller && !sender.is_isolated() && !node.runtime->is_isolated()) {
+      node.runtime->post_task(kTransferLatency, [&node, &sender, complete, body = std::move(body)] {
+        std::ignore = node.controller->get_shard_service().handle_transfer(
+            body, [&sender, complete](const std::string& response) {
+              sender.post_task(kTransferLatency, [complete, response] { complete("", response); });
+            });
+      });
+    }
+  };
 }
 
 void SimulatedCluster::destroy_process(SimulatedNode& node) {

@@ -63,6 +63,8 @@ class SimulatedCluster {
   void set_frame_observer(std::function<void(const audit::Record&)> on_frame) {
     frame_sink_.on_frame = std::move(on_frame);
   }
+  // Lets the controllers move shards to `other`.
+  void connect_cell(SimulatedCluster& other) { other_cells_[other.config_.cell] = &other; }
   // Starts every relay and worker. Returns false unless all become ready.
   [[nodiscard]] bool start_data_plane();
   // True if every relay is ready, and a leader sees every worker as healthy.
@@ -130,6 +132,7 @@ class SimulatedCluster {
 
   void start_process(NodeId id) { start_process(id, get_node(id)); }
   void start_process(NodeId id, SimulatedNode& node);
+  [[nodiscard]] controller::ShardTransport create_shard_transport(SimulatedRuntime& sender);
   static void destroy_process(SimulatedNode& node);
   static void drain_process(SimulatedNode& node);
   void discard_disk(SimulatedNode& node);
@@ -147,6 +150,7 @@ class SimulatedCluster {
   std::array<std::vector<SimulatedNode>, 3> nodes_;           // By NodeKind.
   std::map<std::uint32_t, SimulatedNode> successors_;         // Of reuse_address(), by relay index.
   std::multimap<std::uint32_t, SimulatedNode> added_relays_;  // Of add_relay(), by relay index.
+  std::map<CellId, SimulatedCluster*> other_cells_;
   std::uint32_t last_port_ = 1;
   std::uint64_t last_disk_id_ = 0;
   std::set<std::string> discarded_identities_;

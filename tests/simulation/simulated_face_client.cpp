@@ -74,7 +74,9 @@ void SimulatedFaceClient::start_call(Call call) {
 void SimulatedFaceClient::start_attempt(const std::shared_ptr<Call>& call) {
   const std::uint32_t attempt_count = ++call->attempt_count;
   call->controller_index = (call->controller_index + 1) % bench::kControllerCount;
-  SimulatedCluster& cell = *cells_.at(to_integer(get_default_cell(get_shard(call->creator), cell_ids_)));
+  const std::uint32_t round_index = (attempt_count - 1) / bench::kControllerCount;
+  SimulatedCluster& cell = *cells_.at(
+      (to_integer(get_default_cell(get_shard(call->creator), cell_ids_)) + round_index) % cells_.size());
   SimulatedNode& node = cell.get_node({NodeKind::kController, call->controller_index});
   schedule_retry(call, attempt_count, node.controller ? kSilenceTimeout : kRetryDelay);
   node.runtime->post_task(kRequestLatency, [this, call, attempt_count, &node] {

@@ -21,7 +21,8 @@ class SimulatedFaceClient : public bench::FaceApi {
  public:
   explicit SimulatedFaceClient(SimulatedCluster& cluster) : cluster_(cluster) {}
 
-  // Adds the next cell. Each call goes to its creator's default cell.
+  // Adds the next cell. A call goes to its creator's default cell, and after each round of failures to the
+  // next.
   void add_cell(SimulatedCluster& cell) { cells_.push_back(&cell); }
 
   // Writes to one creator must not overlap. This client is the only writer, so kConflict means that the

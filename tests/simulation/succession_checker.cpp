@@ -16,7 +16,11 @@ SuccessionChecker::SuccessionChecker(SimulatedCluster& cluster, ViolationLog& vi
     : runtime_(cluster.get_driver()),
       violations_(violations),
       controllers_(runtime_, cluster.get_config().get_controller_addresses(), 0) {
-  cluster.set_frame_observer([this](const audit::Record& record) { check_frame(record); });
+  observe_cell(cluster);
+}
+
+void SuccessionChecker::observe_cell(SimulatedCluster& cell) {
+  cell.set_frame_observer([this](const audit::Record& record) { check_frame(record); });
 }
 
 void SuccessionChecker::observe_message(const Message& message) {

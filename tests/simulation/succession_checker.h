@@ -17,6 +17,8 @@ class SuccessionChecker {
   // Must precede the start of the relays.
   SuccessionChecker(SimulatedCluster& cluster, ViolationLog& violations);
 
+  // For a further cell, before the start of its relays.
+  void observe_cell(SimulatedCluster& cell);
   void follow_creator(CreatorId creator);
   // Takes every message of the network.
   void observe_message(const Message& message);

@@ -10,6 +10,7 @@
 #include "controller/election.h"
 #include "controller/frontend/client_request.h"
 #include "controller/membership/health_monitor.h"
+#include "controller/shards/stream_counts.h"
 #include "controller/streams/end_log_import.h"
 #include "foundation/base/request_quotas.h"
 
@@ -88,7 +89,9 @@ class Leader {
   [[nodiscard]] const WorkerPools& get_pools() const { return pools_; }
   void fill_status(ControllerStatus& status) const;
   void fill_status(RelaySummary& status);
-  [[nodiscard]] std::array<std::uint32_t, kShardCount> count_streams_by_shard() const;
+  // Returns nullopt while it may lack the inventories of relays.
+  [[nodiscard]] std::optional<StreamCounts> count_streams_by_shard() const;
+  [[nodiscard]] StreamRooms count_room() const;
   [[nodiscard]] std::vector<StreamSummary> list_streams(StreamId after, std::size_t limit) const;
 
  private:

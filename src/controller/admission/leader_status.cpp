@@ -56,12 +56,35 @@ void Leader::fill_status(RelaySummary& status) {
       static_cast<std::size_t>(allocation.standby_load.stream_count) - allocation.candidate_streams.size();
 }
 
-std::array<std::uint32_t, kShardCount> Leader::count_streams_by_shard() const {
-  std::array<std::uint32_t, kShardCount> counts{};
+std::optional<StreamCounts> Leader::count_streams_by_shard() const {
+  if (!is_rebuilt_ && !health_.get_membership().relays.empty()) {
+    return std::nullopt;
+  }
+  StreamCounts counts;
+  auto& total_counts = counts[""];
   for (const auto& [id, stream] : table_.get_streams()) {
-    ++counts[to_integer(get_shard(stream.get_creator()))];
+    const std::size_t index = to_integer(get_shard(stream.get_creator()));
+    ++total_counts[index];
+    if (!stream.assignment.zone().empty() && !stream.get_worker_pool().empty()) {
+      ++counts[stream.get_worker_pool()][index];
+    }
   }
   return counts;
+}
+
+StreamRooms Leader::count_room() const {
+  StreamRooms rooms;
+  if (!is_rebuilt_ || !health_.has_contact()) {
+    return rooms;
+  }
+  for (const auto& [name, pool] : pools_.get_all()) {
+    const auto count = static_cast<std::uint64_t>(estimate_room(pool).stream_count);
+    rooms[""] += count;
+    if (!name.empty()) {
+      rooms[name] = count;
+    }
+  }
+  return rooms;
 }
 
 std::vector<StreamSummary> Leader::list_streams(StreamId after, std::size_t limit) const {

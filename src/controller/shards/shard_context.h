@@ -1,16 +1,14 @@
 #pragma once
 
-#include <array>
 #include <functional>
 #include <memory>
 
 #include "controller/overrides.h"
 #include "controller/registry/record_cipher.h"
 #include "controller/registry/registry.h"
+#include "controller/shards/stream_counts.h"
 
 namespace privacy_relay::controller {
-
-using StreamCounts = std::array<std::uint32_t, kShardCount>;
 
 // What the parts of a move need of their controller.
 struct ShardContext {
@@ -20,8 +18,8 @@ struct ShardContext {
   Overrides& overrides;
   std::function<bool()> is_leader;
   std::function<std::uint64_t()> get_term;
-  std::function<StreamCounts()> count_streams;
-  std::function<std::uint64_t()> count_room;  // For further streams.
+  std::function<std::optional<StreamCounts>()> count_streams;
+  std::function<StreamRooms()> count_room;  // For further streams.
 };
 
 // Wraps callbacks so that they do nothing after its destruction.

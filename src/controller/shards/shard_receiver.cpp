@@ -145,7 +145,8 @@ FaceResultCallback ShardReceiver::create_responder(Respond respond) const {
   return [&context = context_, respond = std::move(respond)](const FaceResult& result) {
     wire::TransferResponse response;
     response.set_error(result.error);
-    response.set_room_stream_count(context.count_room());
+    const StreamRooms rooms = context.count_room();
+    response.mutable_rooms()->insert(rooms.begin(), rooms.end());
     respond(response);
   };
 }

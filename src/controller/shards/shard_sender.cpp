@@ -16,7 +16,8 @@ constexpr Duration kMaxRetryDelay = 500ms;
 constexpr Duration kRoomPollPeriod = 250ms;
 constexpr Duration kReportPollPeriod = 1ms;
 constexpr Duration kReportTimeout = 2s;
-constexpr const char* kNoRelayReport = "no relay has reported its direct overrides";
+constexpr Duration kLogPeriod = 5s;
+constexpr const char* kNoRelayReport = "the relays have not reported their streams and direct overrides";
 
 wire::MovingShard describe_shard(const registry::Registry& registry, ShardId shard) {
   wire::MovingShard moving;
@@ -115,31 +116,42 @@ void ShardSender::store_checkpoint(ResponseCallback on_response) {
 void ShardSender::start_group() {
   copy_records(context_.registry.get_revision(), [this] {
     store_checkpoint([this](const wire::TransferResponse& response) {
-      const std::vector<ShardId> frozen = get_table().list_shards(wire::SHARD_FROZEN);
-      const std::vector<ShardId> group = frozen.empty() ? select_group(response.room_stream_count()) : frozen;
+      std::vector<ShardId> group = get_table().list_shards(wire::SHARD_FROZEN);
+      const std::optional<StreamCounts> counts = context_.count_streams();
+      if (group.empty() && counts) {
+        group = select_group(*counts, {response.rooms().begin(), response.rooms().end()});
+      }
       if (!group.empty() && context_.registry.has_relay_overrides()) {
-        freeze_shards(group);
+        // A write waits for the lease of a failed relay, so this one keeps that wait out of the freeze.
+        update_table([](ShardTable&, wire::OverrideList&) { return std::string(); },
+                     [this, group](FaceVersion) { freeze_shards(group); });
         return;
       }
-      wait_ = group.empty() ? fmt::format("cell {} has no room for the streams of any further shard",
-                                          move_.peer_cell_id())
-                            : kNoRelayReport;
+      wait_ =
+          group.empty() && counts
+              ? fmt::format("cell {} has no room for the streams of any further shard", move_.peer_cell_id())
+              : kNoRelayReport;
       schedule_continuation(kRoomPollPeriod, [this] { start_group(); });
     });
   });
 }
 
-std::vector<ShardId> ShardSender::select_group(std::uint64_t room_stream_count) const {
-  const StreamCounts counts = context_.count_streams();
+std::vector<ShardId> ShardSender::select_group(StreamCounts counts, StreamRooms rooms) const {
   std::vector<ShardId> group;
   std::uint64_t stream_count = 0;
   for (const ShardId shard : get_table().list_shards(wire::SHARD_LEAVING)) {
-    const std::uint64_t limit =
-        std::min(room_stream_count, group.empty() ? UINT64_MAX : kMaxGroupStreamCount);
-    if (group.size() < kMaxGroupShardCount && stream_count + counts[to_integer(shard)] <= limit) {
-      group.push_back(shard);
-      stream_count += counts[to_integer(shard)];
+    const std::size_t index = to_integer(shard);
+    const std::uint64_t total_count = stream_count + counts[""][index];
+    if (group.size() == kMaxGroupShardCount || (!group.empty() && total_count > kMaxGroupStreamCount) ||
+        std::ranges::any_of(counts,
+                            [&](const auto& pool) { return pool.second[index] > rooms[pool.first]; })) {
+      continue;
     }
+    for (const auto& [pool_name, pool_counts] : counts) {
+      rooms[pool_name] -= pool_counts[index];
+    }
+    group.push_back(shard);
+    stream_count = total_count;
   }
   return group;
 }
@@ -227,7 +239,10 @@ void ShardSender::send_request(wire::TransferRequest request, ResponseCallback o
             on_response(response);
           } else {
             ++controller_index_;
-            retry_later(fmt::format("cell {}: {}", move_.peer_cell_id(), response.error()));
+            // The leader's answer says more than those of the followers.
+            retry_later(response.is_not_leader() && !wait_.empty()
+                            ? wait_
+                            : fmt::format("cell {}: {}", move_.peer_cell_id(), response.error()));
           }
         }));
 }
@@ -250,6 +265,10 @@ void ShardSender::update_table(ShardChange change, std::function<void(FaceVersio
 }
 
 void ShardSender::retry_later(std::string cause) {
+  if (context_.runtime.now() >= next_log_time_) {
+    next_log_time_ = context_.runtime.now() + kLogPeriod;
+    spdlog::info("the move to cell {} starts again: {}", move_.peer_cell_id(), cause);
+  }
   wait_ = std::move(cause);
   schedule_continuation(backoff_.take_delay(), [this] { open_transfer(); });
 }

@@ -37,7 +37,7 @@ class ShardSender {
 
   // The steps by which a group of shards changes its owner.
   void start_group();
-  [[nodiscard]] std::vector<ShardId> select_group(std::uint64_t room_stream_count) const;
+  [[nodiscard]] std::vector<ShardId> select_group(StreamCounts counts, StreamRooms rooms) const;
   void freeze_shards(const std::vector<ShardId>& shards);
   void await_relay_report(std::uint64_t version, TimePoint deadline);
   void activate_shards();
@@ -59,6 +59,7 @@ class ShardSender {
   std::optional<RecordExporter> exporter_;
   std::vector<ShardId> frozen_shards_;  // Those whose freeze this object has seen confirmed.
   TimePoint checkpoint_time_;
+  TimePoint next_log_time_ = TimePoint::min();
   Backoff backoff_;
   std::string wait_;
   Continuation continuation_;

@@ -8,9 +8,6 @@ namespace privacy_relay::controller {
 namespace {
 
 constexpr Duration kTickPeriod = 50ms;
-// The associated data of the encryption. No store key has these names.
-constexpr const char* kRequestLabel = "shard transfer request";
-constexpr const char* kResponseLabel = "shard transfer response";
 
 wire::TransferResponse make_failure(const std::string& error) {
   wire::TransferResponse response;
@@ -58,23 +55,24 @@ void ShardService::update_tasks() {
 void ShardService::send_request(CellId cell, std::size_t controller_index,
                                 const wire::TransferRequest& request,
                                 ShardSender::ResponseCallback on_response) {
-  transport_(cell, controller_index, cipher_.encrypt_value(kRequestLabel, request.SerializeAsString()),
+  transport_(cell, controller_index,
+             cipher_.encrypt_value(kTransferRequestLabel, request.SerializeAsString()),
              guard_.guard_callback([this, on_response = std::move(on_response)](const std::string& error,
                                                                                 const std::string& body) {
-               on_response(!error.empty()
-                               ? make_failure(error)
-                               : registry::decode_value<wire::TransferResponse>(cipher_, kResponseLabel, body)
-                                     .value_or(make_failure("the response cannot be decrypted")));
+               on_response(!error.empty() ? make_failure(error)
+                                          : registry::decode_value<wire::TransferResponse>(
+                                                cipher_, kTransferResponseLabel, body)
+                                                .value_or(make_failure("the response cannot be decrypted")));
              }));
 }
 
 bool ShardService::handle_transfer(const std::string& body, std::function<void(std::string)> respond) {
-  const auto request = registry::decode_value<wire::TransferRequest>(cipher_, kRequestLabel, body);
+  const auto request = registry::decode_value<wire::TransferRequest>(cipher_, kTransferRequestLabel, body);
   if (!request) {
     return false;
   }
   const auto send_response = [this, respond = std::move(respond)](const wire::TransferResponse& response) {
-    respond(cipher_.encrypt_value(kResponseLabel, response.SerializeAsString()));
+    respond(cipher_.encrypt_value(kTransferResponseLabel, response.SerializeAsString()));
   };
   update_tasks();
   if (const CellId cell = context_.registry.get_cell(); CellId{request->target_cell_id()} != cell) {
@@ -83,7 +81,10 @@ bool ShardService::handle_transfer(const std::string& body, std::function<void(s
   } else if (receiver_) {
     receiver_->handle_request(*request, send_response);
   } else {
-    send_response(make_failure("the controller is not the leader, or has not verified its store"));
+    wire::TransferResponse response =
+        make_failure("the controller is not the leader, or has not verified its store");
+    response.set_is_not_leader(true);
+    send_response(response);
   }
   return true;
 }

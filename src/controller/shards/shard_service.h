@@ -7,6 +7,10 @@
 
 namespace privacy_relay::controller {
 
+// The associated data of the encryption. No store key has these names.
+inline constexpr const char* kTransferRequestLabel = "shard transfer request";
+inline constexpr const char* kTransferResponseLabel = "shard transfer response";
+
 // Runs what the cell's table asks for while this controller leads: an outgoing move, an incoming one, and the
 // erasure of old copies. Leadership only avoids duplicate work; the tables fence everything.
 class ShardService {

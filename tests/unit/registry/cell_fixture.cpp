@@ -61,8 +61,14 @@ std::shared_ptr<void> CellDeployment::create_service(MovingCell& cell, RegistryC
       controller::ShardContext{
           controller.node, *controller.store, *controller.registry, *controller.overrides,
           [&cell, &controller] { return cell.leads.at(controller.options.controller_index); },
-          [] { return 1; }, [&cell] { return cell.stream_counts; },
-          [&cell] { return cell.room_stream_count; }},
+          [] { return 1; },
+          [&cell] {
+            return controller::StreamCounts{{"", cell.stream_counts}, {"east", cell.east_stream_counts}};
+          },
+          [&cell] {
+            return controller::StreamRooms{{"", cell.room_stream_count},
+                                           {"east", cell.east_room_stream_count}};
+          }},
       controller.options.face_key, create_transport(controller.node));
   controller.registry->set_shard_observer([observer = service.get()] { observer->update_tasks(); });
   return service;

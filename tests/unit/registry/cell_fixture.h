@@ -23,8 +23,10 @@ class MovingCell : public RegistryCluster {
 
   // There is no election, so a test can let several controllers lead.
   std::array<bool, 3> leads = {true, false, false};
-  controller::StreamCounts stream_counts{};
+  std::array<std::uint32_t, kShardCount> stream_counts{};
+  std::array<std::uint32_t, kShardCount> east_stream_counts{};  // Those that need the worker pool "east".
   std::uint64_t room_stream_count = UINT32_MAX;
+  std::uint64_t east_room_stream_count = 0;
 };
 
 // Cell 0 starts with every shard.

@@ -36,6 +36,11 @@ class ShardMoveTest : public testing::Test, public CellDeployment {
         [&] { return cell.controllers[0].registry->find_shard_table()->get_state(shard) == state; }, timeout);
   }
 
+  // No controller or relay knows of the freeze yet.
+  [[nodiscard]] bool run_until_freeze_is_committed() {
+    return network.run_until([&] { return source_.read_table().get_state(shard_) == wire::SHARD_FROZEN; });
+  }
+
   MovingCell& source_ = cells[0];
   MovingCell& target_ = cells[1];
   const ShardId shard_ = get_shard(kAlice);
@@ -93,24 +98,28 @@ TEST_F(ShardMoveTest, OverridesMoveAndARepeatedRequestStillCannotUndoARemoval) {
 TEST_F(ShardMoveTest, TargetWaitsForTheLeaseOfARelayThatIsCutOff) {
   source_.add_relays(3, {kAlice});
   SubscribingRelay& relay = source_.relays[0];
-  source_.partition_from_controllers(relay);
   start_move(0, 1, {shard_});
+  ASSERT_TRUE(run_until_freeze_is_committed());
+  source_.partition_from_controllers(relay);
   EXPECT_FALSE(run_until_state(target_, shard_, wire::SHARD_SERVED, kShortLease / 2));
   EXPECT_TRUE(relay.has_lease() && !relay.get_overrides().is_foreign(kAlice));
   ASSERT_TRUE(run_until_state(target_, shard_, wire::SHARD_SERVED));
   EXPECT_FALSE(relay.has_lease());
 }
 
-TEST_F(ShardMoveTest, DirectOverrideThatOnlyTheRelaysHaveHoldsTheMoveAndArrivesWithIt) {
-  source_.add_relays(2, {kAlice});
-  target_.room_stream_count = 0;
-  source_.stream_counts.fill(1);
+TEST_F(ShardMoveTest, RelayThatHasFailedBeforeDelaysTheFreezeAndDoesNotExtendIt) {
+  source_.add_relays(3, {kAlice});
+  source_.relays[0].kill();
   start_move(0, 1, {shard_});
-  network.run_for(230ms);
-  for (const SubscribingRelay& relay : source_.relays) {
-    source_.partition_from_controllers(relay);
-  }
-  target_.room_stream_count = 1;
+  ASSERT_TRUE(run_until_freeze_is_committed());
+  EXPECT_TRUE(run_until_state(target_, shard_, wire::SHARD_SERVED, kShortLease / 4));
+}
+
+TEST_F(ShardMoveTest, DirectOverrideThatOnlyTheRelaysHaveHoldsTheMoveAndArrivesWithIt) {
+  source_.add_relays(1, {kAlice});
+  start_move(0, 1, {shard_});
+  ASSERT_TRUE(run_until_freeze_is_committed());
+  source_.partition_from_controllers(source_.relays[0]);
   ASSERT_TRUE(run_until_state(source_, shard_, wire::SHARD_FROZEN));
   wire::DirectOverride request;
   request.set_id(9);
@@ -118,7 +127,7 @@ TEST_F(ShardMoveTest, DirectOverrideThatOnlyTheRelaysHaveHoldsTheMoveAndArrivesW
   const DirectOverrideSender sender(network.add_node("admin", Role::kAdmin),
                                     {source_.relays[0].options.endpoint.address()}, request);
   ASSERT_TRUE(network.run_until([&] { return sender.is_complete(); }));
-  // That outlasts their leases and delegations.
+  // That outlasts its lease.
   EXPECT_FALSE(run_until_state(target_, shard_, wire::SHARD_SERVED, 45s));
   network.heal_all();
   ASSERT_TRUE(run_until_idle());
@@ -134,6 +143,9 @@ TEST_F(ShardMoveTest, ShardsStayServedUntilTheTargetHasRoomForTheirStreams) {
   EXPECT_THAT(source_.find_service(0)->get_progress().value().wait, HasSubstr("no room"));
   const FaceVersion version = source_.replace_face(2, kAlice, make_reference("face"));
   target_.room_stream_count = 300;
+  source_.east_stream_counts.at(to_integer(shard_)) = 1;
+  EXPECT_FALSE(run_until_idle(2s));
+  target_.east_room_stream_count = 1;
   ASSERT_TRUE(run_until_idle());
   EXPECT_EQ(target_.execute_read(0, kAlice).version, version);
 }
@@ -212,7 +224,70 @@ TEST_F(ShardMoveTest, ShardKeepsTheRestoreOfItsEarlierCellAndEscapesThatOfItsNew
   EXPECT_EQ(target_.controllers[2].registry->get_last_restore(get_shard(kBob)).first_stream_id(), 200);
 }
 
-TEST_F(ShardMoveTest, RequestWithoutTheFaceKeyIsRefused) {
+// The test is the source's leader.
+class ShardTransferTest : public ShardMoveTest {
+ protected:
+  wire::TransferResponse send_request(wire::TransferRequest request, std::uint64_t token) {
+    request.set_target_cell_id(1);
+    request.set_token(token);
+    std::optional<std::string> body;
+    EXPECT_TRUE(target_.find_service(0)->handle_transfer(
+        cipher_.encrypt_value(controller::kTransferRequestLabel, request.SerializeAsString()),
+        [&body](std::string response) { body = std::move(response); }));
+    EXPECT_TRUE(network.run_until([&body] { return body.has_value(); }));
+    return decode_value<wire::TransferResponse>(cipher_, controller::kTransferResponseLabel, body.value())
+        .value();
+  }
+
+  void add_shard(google::protobuf::RepeatedPtrField<wire::MovingShard>& shards) const {
+    shards.Add()->set_shard_id(to_integer(shard_));
+    shards[0].set_epoch(kFirstOwnedEpoch);
+  }
+
+  std::uint64_t open_transfer() {
+    wire::TransferRequest request;
+    add_shard(*request.mutable_open()->mutable_shards());
+    return send_request(request, 0).move().token();
+  }
+
+  std::string import_face(std::uint64_t version, std::uint64_t token) {
+    wire::TransferRequest request;
+    wire::FaceRecord& record = *request.mutable_import()->add_records();
+    record.set_creator_id(to_integer(kAlice));
+    record.set_version(version);
+    return send_request(request, token).error();
+  }
+
+  std::string activate_shard(std::uint64_t token) {
+    wire::TransferRequest request;
+    add_shard(*request.mutable_activation()->mutable_shards());
+    return send_request(request, token).error();
+  }
+
+  RecordCipher cipher_{source_.controllers[0].node, source_.controllers[0].options.face_key};
+};
+
+TEST_F(ShardTransferTest, DelayedRequestsOfAnEarlierOpeningAreRefused) {
+  const std::uint64_t earlier_token = open_transfer();
+  const std::uint64_t token = open_transfer();
+  EXPECT_EQ(import_face(20, token), "");
+  EXPECT_THAT(import_face(10, earlier_token), HasSubstr("opened again"));
+  EXPECT_THAT(activate_shard(earlier_token), HasSubstr("opened again"));
+  EXPECT_EQ(activate_shard(token), "");
+  EXPECT_THAT(import_face(10, token), HasSubstr("opened again"));
+  EXPECT_EQ(open_transfer(), 0);
+  EXPECT_EQ(target_.execute_read(1, kAlice).version, FaceVersion{20});
+}
+
+TEST_F(ShardTransferTest, ImportFailsWhileAMajorityOfControllersLacksIt) {
+  const std::uint64_t token = open_transfer();
+  target_.controllers[1].node.pause();
+  EXPECT_EQ(import_face(10, token), "");
+  target_.controllers[2].node.pause();
+  EXPECT_THAT(import_face(20, token), HasSubstr("not stored and confirmed"));
+}
+
+TEST_F(ShardTransferTest, RequestWithoutTheFaceKeyIsRefused) {
   wire::TransferRequest request;
   request.set_target_cell_id(1);
   request.mutable_open()->add_shards()->set_epoch(kFirstOwnedEpoch);
