@@ -327,6 +327,7 @@ def test_cluster_of_the_previous_release_gets_a_second_cell(start_cluster):
     cluster.stop()
     cluster.binary = BINARY
     cluster.start()
+    [stream] = start_streams(cluster, [creator])
     with reserve_ports(13) as addresses:
         text = cluster.config_path.read_text()
         result = cluster.run_command("cell", "add", "--controller", addresses[0], "--store", "a:1,b:1,c:1",
@@ -349,7 +350,7 @@ def test_cluster_of_the_previous_release_gets_a_second_cell(start_cluster):
                    60)
         cluster.run_command("shards", "balance", timeout=120)
         assert run_json_command(cluster, "face", "get", "--creator", creator) == face
-        [stream] = start_streams(cluster, [creator])
+        stream.wait_for_frame()
         assert [record["cell"] for record in run_json_command(cluster, "admin", "streams", "--json")] == [1]
         stream.finish()
 

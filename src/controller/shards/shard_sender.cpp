@@ -81,18 +81,21 @@ void ShardSender::copy_records(std::uint64_t revision, const Continuation& on_do
   RecordExporter& exporter = exporter_.value();
   const bool is_checkpoint_due = context_.runtime.now() >= checkpoint_time_ + kCheckpointPeriod;
   const auto repeat = [this, revision, on_done](const auto&...) { copy_records(revision, on_done); };
+  const auto repeat_after_progress = [this, repeat](const wire::TransferResponse&) {
+    if (!exporter_.value().has_reached(0)) {
+      wait_.clear();  // After the scan, only a group that has moved is progress.
+    }
+    repeat();
+  };
   if (exporter.has_full_batch() ||
       (exporter.has_records() && (is_checkpoint_due || exporter.has_reached(revision)))) {
     wire::TransferRequest request;
     *request.mutable_import() = exporter.take_batch();
-    send_request(std::move(request), repeat);
+    send_request(std::move(request), repeat_after_progress);
   } else if (exporter.has_reached(revision)) {
     on_done();
   } else if (is_checkpoint_due) {
-    store_checkpoint([this, repeat](const auto&) {
-      wait_.clear();
-      repeat();
-    });
+    store_checkpoint(repeat_after_progress);
   } else {
     exporter.read_records([this, repeat](const std::string& error) {
       if (error.empty()) {
