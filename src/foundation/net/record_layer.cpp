@@ -4,6 +4,7 @@
 #include <openssl/ssl.h>
 
 #include <algorithm>
+#include <cstring>
 
 namespace privacy_relay {
 namespace {
@@ -183,7 +184,7 @@ void RecordLayer::seal_data_record(SendQueue& queue, OutputCursor& output) {
     const ByteView segment =
         queue.get_front().first(std::min<std::size_t>(queue.get_front().size(), end - position));
     if (segment.size() < kMinUncopiedBytes) {
-      std::ranges::copy(segment, position);
+      std::memcpy(position, segment.data(), segment.size());
     } else {
       writing_key_.seal_fragment({copy_start, position}, copy_start);
       writing_key_.seal_fragment(segment, position);

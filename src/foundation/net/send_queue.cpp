@@ -51,7 +51,8 @@ ByteView SendQueue::take_bytes(std::size_t byte_count) {
     const ByteView source = get_front().first(std::min(get_front().size(), byte_count - offset));
     const Staging::Fragment fragment{source.data(), source.size(), offset};
     if (fragment != previous) {
-      std::ranges::copy(source, staging.bytes.begin() + offset);
+      // GCC 12 compiles std::ranges::copy() of constant bytes to a loop over single bytes.
+      std::memcpy(&staging.bytes[offset], source.data(), source.size());
     }
     if (fragment.size > staging.largest_fragment.size) {
       staging.largest_fragment = fragment;
