@@ -52,7 +52,8 @@ With it, none of 350 blends of 50 to 59% was shown. A reuse that depends on the 
 ## The first run on other people
 
 It showed 1 of 1,590 frames of LFW from 50%, and 5 of 212 in dissolves between two real videos, one of them at 72%. In those the faces do not coincide, and the creator's faint face matched again after ten frames without a match.
-My test for a resting similarity had looked only for a higher one. It now demands ten matches within 5%. So those people and videos have influenced the rule, and the manual's figures are from others again.
+My test for a resting similarity had looked only for a higher one. It now demands ten matches within 5%. So those people and videos have influenced the rule, and the manual's figures for LFW are from others again.
+The frame of LFW was not of that kind: the creator matched with only 0.53, and the blend of 60% with 0.49.
 
 ## What remains
 

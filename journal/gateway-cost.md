@@ -80,14 +80,47 @@ can now be admitted beyond what a loop can mask, by about half at 360p (calculat
 **Sixteen streams have not been run.** `capacity.py` failed twice on cores that were shared with idle-priority work, at a load above 80. On 8 cores it admitted 3 streams, with 23% blanks, and on 12 cores 4, with 18%.
 Further phones were refused by the worker pool. The processes used only 3.2 and 3.9 cores, and most blanks were missing frames, not black ones. Their cause is not known.
 
+## One worker, small decoys and int16
+
+| Change | Gain by itself |
+| --- | --- |
+| Under `creator_only`, the gateway's search around its candidates replaces one worker | One attempt of 6.6 ms, for 0.5 ms more on the gateway, and 7 Mbit/s |
+| Decoys of 42 pixels in one row, so a payload has 416 rows instead of 480 | An attempt: 7.7 to 6.6 ms. A thumbnail: 27 to 19 KB. |
+| [Depthwise layers in int16](video-inference.md#depthwise-layers-in-int16) | 12% of a detection, and 8% with AVX2 |
+| [Reuse at a correlation of 0.98, with a test of the local means](dissolves.md#reuse) | A fifth of the embeddings |
+| JPEG at quality 65 or 50 for a scene of over one bit for each pixel | A street's thumbnail had 50 KB, which is 39 Mbit/s with `strangers` (calculated), and now has 31 KB. With 65 alone it had 33 KB, and took 26.4 Mbit/s at about 25 frames/s. In 99 photographs of crowds, 2 of 339 faces were exposed with and without either. |
+
+**Does the gateway find as much as the second worker?** It searches the same pixels at the same scale, in a window of about twice the face's size, and a face is a candidate only if that window holds its ellipse with a margin.
+With a worker that omitted every stranger, `placements.py in-front` exposed 0 of 200, as with two correct workers. Outside the ellipses, everything is bounded by its cells, whoever is there. A much larger face that only touches the window
+could be missed by the gateway, and then depends on the one worker; the test's strangers are at most as large as the creator.
+
+A payload of 384 rows would have put decoys of 22 pixels right under the scene. I kept the gap of 14 rows, which stops a face at the bottom edge from counting as a decoy. No frame of the manual's footage failed its decoys.
+Faces that the bottom edge cuts are now exposed in 2 of 800 placements, against 5 with the large decoys and 8 on 02fe6bb.
+
+## Beside 02fe6bb on an idle machine
+
+An AMD EPYC with AVX2 alone and 32 virtual cores, with both policies at once on 16 cores each, for 12 s. It had no footage, so the clip is `animate.py` of a still with two people. Each row is one alternating pair.
+02fe6bb's runs waited 38 to 60 s for the host's CPUs in all, and the gateway's about 1 s.
+
+| `creator_only`: gateway; 02fe6bb | Ratio | `strangers`: gateway; 02fe6bb | Ratio | 02fe6bb's black frames, of 600 each |
+| --- | --- | --- | --- | --- |
+| 1.31; 5.32 | 0.25 | 2.48; 7.74 | 0.32 | 0; 9 |
+| 1.10; 5.01 | 0.22 | 2.09; 7.14 | 0.29 | 0; 4 |
+| 1.31; 5.75 | 0.23 | 2.55; 8.20 | 0.31 | 0; 4 |
+| 1.25; 4.45 | 0.28 | 2.40; 6.53 | 0.37 | 0; 0 |
+| 1.32; 5.06 | 0.26 | 2.51; 7.37 | 0.34 | 0; 1 |
+| 1.31; 6.59 | 0.20 | 2.52; 9.32 | 0.27 | 1; 14 |
+
+The gateway had no black frame. Of its 1.31 cores, workers took 0.42, the gateway 0.39, the encoder 0.21, the decoder 0.13, and relays and controllers 0.13. With `strangers`, workers took 1.55.
+
+With real footage (the two-person head-pose clip) on 4 cores of a busy Xeon, `creator_only` took 0.96, 1.07 and 1.08 cores, and `strangers` 1.65, 2.15 and 1.65. 02fe6bb was not run there. deface, set up as before, took 3.6 and 4.0.
+
 ## Left to do
 
 | Step | Expected gain, calculated |
 | --- | --- |
-| `capacity.py` on 32 idle cores, and the cause of those missing frames. The gateway does not count the frames that its pacer drops. | |
-| Under `creator_only`, the gateway's own search in place of the second worker. Its accuracy is still unmeasured. | 0.2 cores |
-| Small decoys in YuNet's padding rows. A face at the bottom edge must not suppress them, and dlib cannot see them. | 0.1 cores, and 0.15 with `strangers` |
-| The mask returns the match's margin, and reuse depends on it | Fewer embeddings for a clear match, and none reused near the limit |
-| Pictures are copied six times between decoder and encoder, through pipes and vectors | 0.08 cores |
-| SFace in int8 | 0.06 cores |
-| A request that says whether a stream has thumbnails, so that raw pictures get their own limit again | |
+| Admission still counts two dispatches for each frame of `creator_only` | Twice the streams for each worker |
+| The four rotated copies of `strangers` are nearly half of an attempt, on each of two workers | 0.35 cores with AVX2, if each worker searched two. One faulty worker could then expose a sideways face. |
+| Pictures are copied six times between decoder and encoder, through pipes and vectors | 0.05 cores |
+| SFace in int8 | 0.05 cores |
+| One stream's embeddings share one thread | With AVX2, three or four moving persons lower the frame rate. |

@@ -151,3 +151,9 @@ Its time on oneDNN is unmeasured, it needs PReLU layers, and every creator would
 
 Two workers that return the creator's embedding from the stream with a stranger's outline still show that stranger, in 24 of 24
 frames. One such worker shows nothing. Only a relay that computes an embedding itself could prevent it.
+
+## Figures that the manual no longer has
+
+With `strangers`, the faces and the visible scenery outside heads were: `classroom` 534, 94%; the corridor 208, 91%; `head-pose-face-detection-male` 319, 97%; `asl_gestures` 263, 76%; `video.mp4` 80, 73%; `hamilton_clip.mp4` 643, 53%.
+The crowds are now every fourth of 394 validation photographs in their own resolution, because the earlier reduced copies were no longer at hand. 02fe6bb ran through its own verifier and detector in one process, on the same clips.
+`face register` refuses 1,108 of 6,311 photographs of LFW, most for a further face, and 0.8% of the sets of three as different people.
