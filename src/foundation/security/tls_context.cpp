@@ -174,6 +174,8 @@ struct TlsContext::Credentials {
           SSL_CTX_new_ex(get_tls_library_context(index), kCipherProviderQuery, TLS_method()));
       check_openssl(copy != nullptr, "create a TLS context");
       configure_context(copy.get());
+      // See TrafficSecrets.
+      SSL_CTX_set_keylog_callback(copy.get(), SSL_CTX_get_keylog_callback(context.get()));
       copies_.at(index) = std::move(copy);
     }
     return copies_.at(index).get();

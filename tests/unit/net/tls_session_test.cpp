@@ -4,6 +4,8 @@
 #include <gtest/gtest.h>
 #include <openssl/ssl.h>
 
+#include <thread>
+
 #include "foundation/security/keys.h"
 #include "foundation/security/openssl_support.h"
 #include "foundation/security/traffic_key.h"
@@ -184,6 +186,16 @@ TEST_P(TlsSessionTest, RefusesAReplayedRecord) {
   const std::string bytes = seal_at_client("once");
   EXPECT_EQ(open_at_server(bytes + bytes), "once");
   EXPECT_EQ(status_, TlsStatus::kFailed);
+}
+
+TEST(TrafficSecretsTest, EveryThreadOfANodeCapturesThem) {
+  const TlsContext context(get_shared_key_directory(), Role::kRelay);
+  for (int index = 0; index < 3; ++index) {
+    std::jthread([&] {
+      const SslPointer session = context.create_server_session();
+      EXPECT_EQ(TrafficSecrets::start_capture(session.get()) != nullptr, TrafficKey::is_supported());
+    }).join();
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Peers, TlsSessionTest, testing::Values(Role::kClient, Role::kAdmin, Role::kGateway),
