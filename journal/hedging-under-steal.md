@@ -73,8 +73,29 @@ One run of 747217b had 1,039, against a limit of 100. `host_stall_blank_ppm` was
 
 Hedging removed most of the cost of the delay and the cap, which had been 750 to 1,800 frames each. Loss between a relay and its viewers is invisible to the publisher, so it causes no hedge.
 
+## Conditions that nothing was tuned on
+
+Simulated, one seed, 6,000 frames/s; every relay stalls 5% of the time. Cells have blanks per million and moved streams.
+
+| Relays; frames/s; stall in ms | With hedges | Without |
+| --- | --- | --- |
+| 4; 24; 180 | 344; 0 | 23,917; 214 |
+| 7; 50; 300 | 1,594; 0 | 29,000; 120 |
+| 16; 12; 450 | 1,667; 18 | 28,833; 500 |
+| 12; 30; 100 | 0; 0 | 0; 16 |
+| 5; 30; 800 | 2,256; 200 | 9,528; 200 |
+
+The load generator of 02fe6bb, with 100 streams on five real relays, lost at most 167 ms to a silent relay. With a gray one, its last blank came 1.6 s after the fault began. Each ran once.
+
+## The last runs were worse
+
+On 35b368e, `full_pool` had 7,000 to 13,000 blanks during its ramp in all three runs, where a build with only the first two changes had 9 an hour earlier. The load generator's p99 lag had doubled in every scenario.
+Other changes lie in between, among them the allocator and the record layer, and each set of runs had a new machine. The simulator shows nothing of it.
+In a small local run the relays took 7,973 page faults in 6 s, against 19 before mimalloc and 2,271 without its decommit and reset.
+
 ## Left to do
 
+0. Compare 35b368e with 845d842 on one machine, for the section above.
 1. Detect packet loss sooner, for example from the relay's own retransmissions.
 2. `full_pool` leaves 2% between its admitted streams and its limit, and slots take 5% longer with 7% steal.
 3. In small clusters, relays that differ by over a fifth keep their own cutoffs for 1 to 2 s. They could follow the median if they reach as many slots as the leader counts.

@@ -122,7 +122,7 @@ One run of each commit, alternately, without steal. `uneven_relays` was not comp
 
 ## A gray relay beyond the reserve
 
-c7dc7ce and 25d8aae ran alternately. [docs/results/scenario-results.md](../docs/results/scenario-results.md#commit-5e090fc) has all runs of the fix, including the other scenarios.
+c7dc7ce and 25d8aae ran alternately. [earlier-scenario-results.md](earlier-scenario-results.md#commit-5e090fc) has all runs of the fix, including the other scenarios.
 
 | Commit | Blanks per million | Longest run, ms | Shed streams | Moved streams | Steal, % |
 | --- | --- | --- | --- | --- | --- |
