@@ -1,7 +1,7 @@
 # A record layer between nodes
 
 The sixth round of tuning, after [frame-path-floor.md](frame-path-floor.md). The goals, as shares of 02fe6bb's CPU time with 200 streams and 45 workers, were 0.85 at that shape, 0.60
-for a gateway's shared connections with 6 workers, and 0.8 for a viewer. **The first and the last are missed, and the second is met on no processor in both of its figures.**
+for a gateway's shared connections with 6 workers, and 0.8 for a viewer. **The first is missed.** The others are met narrowly on a busy Emerald Rapids host, whose runs differ by more than that margin.
 
 ## Problem
 
@@ -24,7 +24,7 @@ Phones and viewers never reach it. Its tests run against OpenSSL, and it has a f
 
 `bench/compare_builds.py`: median µs per frame of the relay, the workers and the clients with their checker, and the shares of the relay and of all three. No run had a wrong frame.
 
-Zen 3, idle, four runs of 6 s, four clusters at a time. The provider did not yet offer its cipher there.
+Zen 3, idle, four runs of 6 s, four clusters at a time. The provider did not yet offer its cipher there, and libssl's path had the [slow copy](#wrong-guesses).
 
 | | µs | Shares | p99, ms |
 | --- | --- | --- | --- |
@@ -40,10 +40,15 @@ Emerald Rapids, on four cores while the others compiled and tested:
 | | µs | Shares | Runs |
 | --- | --- | --- | --- |
 | 02fe6bb | 53.9, 82.1, 58.3 | | 2 |
-| Own connections, with the layer alone | 51.3, 73.5, 63.8 | **0.95, 0.97** | 2 |
+| Own connections, with the layer alone | 51.3, 73.5, 63.8 | 0.95, 0.97 | 2 |
 | A gateway's, with the layer alone | 34.5, 37.8, 49.9 | 0.64, 0.63 | 2 |
-| A gateway's, with the other changes but without huge pages; 02fe6bb took 53.9, 85.8, 60.6 | 33.8, 35.3, 47.5 | **0.63, 0.58** | 3 |
-| One of 1,000 viewers; 02fe6bb took 15.8 | 13.9 | **0.88** | 3 |
+| A gateway's, with the other changes but without huge pages; 02fe6bb took 53.9, 85.8, 60.6 | 33.8, 35.3, 47.5 | 0.63, 0.58 | 3 |
+| One of 1,000 viewers, with the slow copy; 02fe6bb took 15.8 | 13.9 | 0.88 | 3 |
+| Own connections, with the slow copy; 02fe6bb took 58.0, 96.3, 66.4 | 57.0, 75.6, 69.7 | 0.98, 0.92 | 5 |
+| A gateway's, in the same series | 35.7, 39.8, 52.5 | 0.62, 0.58 | 5 |
+| Final: own connections; 02fe6bb took 59.7, 87.5, 70.8 | 54.3, 71.8, 65.8 | **0.91, 0.88** | 3 |
+| Final: a gateway's, in the same series | 34.1, 41.9, 53.3 | **0.57, 0.59** | 3 |
+| Final: one of 1,000 viewers; 02fe6bb took 17.8 | 14.2 | **0.80** | 4 |
 
 Against the proxies, on the idle Zen 3, three comparisons side by side: the relay took 38.6, 40.3 and 40.3 µs, and the best proxy, HAProxy with batching, 90.0, 88.7 and 81.4. `shared_ratio` was
 **2.33, 2.20 and 2.02**, or 1.67 to 2.00 with whole-frame results. The load now has a gateway's certificate, so these are not comparable with the earlier 1.58. The proxies used OpenSSL's cipher, and the relay libIPSec_MB's.
@@ -54,7 +59,7 @@ By the earlier method, which switches each change every 200 ms. µs per frame fo
 
 | Change | Emerald Rapids | Zen 3 | Kept |
 | --- | --- | --- | --- |
-| The layer instead of libssl on a shared connection and its egress, in whole runs | | −15.6, −1.4, −10.1 | Yes |
+| The layer instead of libssl on a shared connection and its egress, in whole runs, of which the slow copy is a part | | −15.6, −1.4, −10.1 | Yes |
 | Write at once from about 230 KB instead of 112 KiB | −0.2, −1.5, −3.2 | −2.3, 0.0, −2.4 | Yes, at 224 KiB. The median delay rises by 0.35 ms. |
 | Find the audit log's regions only in the patched tiles | up to −0.3 | | Yes |
 | Copy a payload once for all its viewers | −0.45 for each | | Yes |
@@ -93,11 +98,14 @@ That is not traced. It had no blank with 200 real streams, or with 800 simulated
 
 ## Wrong guesses
 
+- I blamed OpenSSL's cipher and `rep movsb` for Zen 3's 1.15. A profile then showed my own staging copy: GCC 12 compiles `std::ranges::copy` from constant bytes to a loop over single bytes, about 6 µs for a frame.
+  The switched experiment had used `memcpy`, and I had not profiled the code that replaced it.
+- The same profile showed one thread on libssl. Per-thread copies of the TLS context had been added without the callback that captures the secrets, and the fallback was silent. A test now covers it.
 - I expected the cold buffer of each frame to matter, and tried three ways to move that miss. It must be paid once, wherever that is.
 - I blamed a delayed TCP acknowledgment for the higher delay in the viewers' runs: a p99 of 70 ms against 39 on Zen 3. Without it the median was still either 19 or 39 ms. That delay is of one subscriber, so I infer that it shows its position among the 1,000.
 
 ## Left to do
 
-- libssl's records cost Zen 3 about 7 µs more for each pass, and Emerald Rapids about 2. The provider now offers its cipher on every processor with AES-NI. The other suspect is `rep movsb` in glibc 2.36's `memcpy`.
+- `src/media/codec` copies compressed packets with `std::ranges::copy` too.
 - `bench` should report the delay of all viewers.
 - mimalloc may have made the cache of libssl's buffer unnecessary.
