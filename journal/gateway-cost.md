@@ -115,6 +115,11 @@ The gateway had no black frame. Of its 1.31 cores, workers took 0.42, the gatewa
 
 With real footage (the two-person head-pose clip) on 4 cores of a busy Xeon, `creator_only` took 0.96, 1.07 and 1.08 cores, and `strangers` 1.65, 2.15 and 1.65. 02fe6bb was not run there. deface, set up as before, took 3.6 and 4.0.
 
+## Faults with `strangers`
+
+`measure.py faults --policy strangers` publishes raw pictures. Three attempts on 4 to 8 cores of a host with a load of 140 had 6 to 45% black frames without any fault, and each ended with a refused stream. No stranger was exposed in the five streams that ran.
+The manual therefore has that table only for `creator_only`.
+
 ## Left to do
 
 | Step | Expected gain, calculated |

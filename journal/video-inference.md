@@ -40,7 +40,7 @@ The weights are shared by all detectors of a process, so sixteen streams read on
 
 YuNet's depthwise layers took a third of its time, in f32. They now multiply int16 by fractions with `vpmulhrsw`, and the layer before each scales its channels so that no weight exceeds 1. A detection of 640 x 416 fell from 4.6 to 4.05 ms, and with AVX2
 from 8.7 to 8.05 (minima of 150, alternating). I had expected twice that gain: the dense layers now round their outputs, and the rows still exceed the L1 cache. The rounding noise of a layer is three times as large.
-In 99 photographs of crowds, 1,546 of 1,565 boxes stayed within a pixel.
+In 99 photographs of crowds, 1,546 of 1,565 boxes stayed within a pixel. One of 6,000 canaries of the conformance test for recognition fails since then, with `sface --seed 80`; its cause is not traced.
 
 ## Left to do
 
