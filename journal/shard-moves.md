@@ -51,7 +51,7 @@ A frozen shard never thaws: only the target knows whether an activation has comm
 
 ## What the model and the tests found
 
-The model was written before the code. `check_shard_move.sh` searches three configurations, of up to 2 million states, and 20 weakened variants fail.
+The model was written before the code. `check_shard_move.sh` searches four configurations, and 22 weakened variants fail.
 
 - A lost lease is not enough to activate: a cut-off relay still accepts a direct `force-black`. One relay must report after it has applied the freeze. The freeze is written twice, because a relay that restarts can
   lose the first write until a majority has it. That last step is an argument; the model has no restart of a relay.
@@ -60,6 +60,7 @@ The model was written before the code. `check_shard_move.sh` searches three conf
 - By reading: two moves in opposite directions would raise each other's term forever. A cell that sends now refuses a source with a lower ID, and one that receives starts no move.
 - The simulator showed that a relay which had already crashed kept a group frozen for its whole lease. An empty write now precedes the freeze and takes that wait.
 - An independent test moved streams of one zone to a cell without that worker pool, where they had no output. Room is now checked for each pool.
+- A long promise check then lost a `force-black`, which neither the model nor the simulations could reach: see [that entry](bugs/force-black-discarded-before-a-move.md).
 - Eight rules were removed from the C++ code in turn. Four of those passed every test at first, also the random faults: the relay's report, the token, the confirmation of imports, and the resume period of an arrived stream.
   Each now has a test that fails without it.
 
@@ -74,6 +75,13 @@ The first runs, on four cores of a busy virtual machine, with 512-byte faces:
 | --- | --- | --- | --- |
 | 100 | 1.5 s | 0; 0 s | 0.08 s |
 | 1,000,000 | 126 s | 0; 0.03 s | 0.68 s |
+
+Three later runs of each:
+
+| Faces in the source | The command | Most black in a moved stream | Slowest `face register` |
+| --- | --- | --- | --- |
+| 100 | 1.6 / 1.5 / 1.5 s | 0.03 / 0.03 / 0.07 s | 0.08 / 0.08 / 0.18 s |
+| 1,000,000 of 512 bytes | 129 / 102 / 129 s | 0.03 / 0 / 0.10 s | 1.4 / 0.5 / 1.5 s |
 
 Of 30 s for 300,000 faces, the copy took 17 s (9,000 records a second, one request at a time), all 16 groups under 2 s, and the erasure 11 s. Nothing waits for the first and the last, so they were not tuned.
 

@@ -332,8 +332,12 @@ wire::OverrideList Overrides::make_list(const std::set<Entry>& entries,
   }
   for (const auto& [id, creator] : registry_.get_direct_overrides().get_creators_by_id()) {
     append_value(*list.mutable_merged_ids(), id);
-    append_value(*list.mutable_request_hashes(),
-                 hash_request(id, {wire::OVERRIDE_CREATOR_BLACK, std::to_string(to_integer(creator))}));
+    // Otherwise its entry may never reach the shard's owner, which must not take the request for a
+    // repetition.
+    if (!registry_.find_shard_denial(creator)) {
+      append_value(*list.mutable_request_hashes(),
+                   hash_request(id, {wire::OVERRIDE_CREATOR_BLACK, std::to_string(to_integer(creator))}));
+    }
   }
   std::map<Entry, std::uint64_t> fingerprints = fingerprints_;
   for (const PendingChange& pending : changes) {

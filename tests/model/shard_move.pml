@@ -11,8 +11,9 @@
  * a lease. registry.pml and lease_group.pml prove what this model assumes of leases: a relay that counts one has
  * every confirmed version of a record that it uses.
  *
- * check_shard_move.sh sets MOVES, DRIVERS, WRITES and RESTORES. Each MUTANT_ macro removes one rule of the protocol
- * and must produce a counterexample; MUTANT_MOVE_NEVER_COMPLETES shows that the moves can complete.
+ * check_shard_move.sh sets MOVES, DRIVERS, WRITES, RESTORES and UNCONFIRMED_OVERRIDES. Each MUTANT_ macro removes
+ * one rule of the protocol and must produce a counterexample.
+ * MUTANT_MOVE_NEVER_COMPLETES shows that the moves can complete.
  */
 
 #define FOREIGN 0
@@ -60,6 +61,8 @@ typedef Cell {
   bool relay_serves;
   bool has_lease;
   bool has_direct_override;        /* On the relay only. */
+  bool is_id_merged;               /* The relay ignores the direct override from now on. */
+  bool has_request_hash;           /* The controllers take the request for a repetition. */
   unsigned backup_state : 3;
   unsigned backup_version : 3
 };
@@ -202,6 +205,7 @@ inline run_driver(d, c) {
 #ifndef MUTANT_OVERRIDES_ARE_NOT_MOVED
      TARGET.is_black = SOURCE.is_black;
 #endif
+     TARGET.has_request_hash = TARGET.has_request_hash || SOURCE.has_request_hash;
      TARGET.log_start = TARGET.version;
      TARGET.is_scanned = false;
      TARGET.synced_version = 0;
@@ -271,15 +275,32 @@ inline run_cell(c) {
      cells[c].confirmed_version = cells[c].version;
      acknowledged_version = cells[c].version
   :: IS_SERVED(c) && !is_black_acknowledged ->
-     cells[c].is_black = true;
+     cells[c].is_black = cells[c].is_black || !cells[c].has_request_hash;
      is_black_acknowledged = true
   :: !is_black_acknowledged &&
 #ifndef MUTANT_FOREIGN_RELAY_ACCEPTS_OVERRIDE
      cells[c].relay_serves &&
 #endif
      true ->
-     cells[c].has_direct_override = true;
+     cells[c].has_direct_override = !cells[c].is_id_merged;
+#ifdef MUTANT_RELAY_CONFIRMS_DISCARDED_OVERRIDE
      is_black_acknowledged = true
+#else
+     is_black_acknowledged = cells[c].has_direct_override || cells[c].is_black
+#endif
+#if UNCONFIRMED_OVERRIDES
+  /* A relay without its record stores the override, and does not confirm it. The command repeats its request. */
+  :: !is_black_acknowledged && !cells[c].has_lease && !cells[c].is_id_merged -> cells[c].has_direct_override = true
+  :: cells[c].has_direct_override ->
+     cells[c].has_direct_override = false;
+     cells[c].is_id_merged = true;
+     cells[c].is_black = cells[c].is_black || IS_HELD(c);
+#ifdef MUTANT_DISCARDED_OVERRIDE_HAS_A_HASH
+     cells[c].has_request_hash = true
+#else
+     cells[c].has_request_hash = cells[c].has_request_hash || IS_SERVED(c)
+#endif
+#endif
   :: cells[c].has_lease = true;
      cells[c].relay_serves = IS_SERVED(c)
   :: cells[c].has_lease = false

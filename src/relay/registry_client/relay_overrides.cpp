@@ -117,6 +117,11 @@ void RelayOverrides::on_message(Connection& connection, const Message& message) 
     spdlog::info("{} forces creator {} to black", connection.get_peer_address(), request->creator_id());
     callbacks_.on_direct_override();
   }
+  // The ID was merged without an entry while the cell lacked the shard, or the override has been removed.
+  if (!overrides_.is_forced_black(CreatorId{request->creator_id()})) {
+    send_error(connection, wire::UNAVAILABLE, "its controllers have discarded or removed this request");
+    return;
+  }
   wire::DirectOverrideStatus status = callbacks_.describe_relay();
   for (wire::KnownRoster& roster : *status.mutable_rosters()) {
     // Without the record, the relay cannot tell whether the creator is in another cell.

@@ -86,13 +86,28 @@ class RandomMoveTest : public testing::TestWithParam<std::uint64_t>, public Cell
   void start_direct_force_black() {
     direct_creator_ = take_unused_creator(draw_creator());
     wire::DirectOverride request;
-    request.set_id(random());
+    request.set_id(to_integer(direct_creator_));
     request.set_creator_id(to_integer(direct_creator_));
     std::vector<std::string> seed_addresses;
     for (MovingCell& cell : cells) {
       seed_addresses.push_back(draw_element(cell.relays).options.endpoint.address());
     }
     direct_sender_.emplace(admin_, seed_addresses, request);
+  }
+
+  // The command repeats its request to the controllers too.
+  void repeat_force_black() {
+    RegistryController& controller = draw_element(draw_element(cells).controllers);
+    if (direct_sender_ && controller.overrides) {
+      controller.overrides->apply_change(
+          {.entry = {wire::OVERRIDE_CREATOR_BLACK, std::to_string(to_integer(direct_creator_))},
+           .direct_id = to_integer(direct_creator_)},
+          [this, creator = direct_creator_](controller::Overrides::Result result) {
+            if (result.outcome == controller::Overrides::Outcome::kStored) {
+              black_creators_.push_back(creator);
+            }
+          });
+    }
   }
 
   void start_random_move() {
@@ -167,6 +182,12 @@ class RandomMoveTest : public testing::TestWithParam<std::uint64_t>, public Cell
         },
         [&] { relay.node.pause(); },
         [&] { relay.kill(); },
+        [&] {
+          // It accepts direct overrides of any creator until it has its record.
+          cell.partition_from_controllers(relay);
+          relay.kill();
+          relay.start();
+        },
         [&] { cell.partition_from_controllers(relay); },
         [&] { network.partition(controller.node, relay.node); },
         [&] { network.partition(controller.node, draw_element(cell.controllers).node); },
@@ -267,7 +288,8 @@ TEST_P(RandomMoveTest, OneCellServesEachCreatorWithEveryAcknowledgedChange) {
   const std::vector<std::pair<std::size_t, std::function<void()>>> actions = {
       {1, [this] { start_random_write(); }},        {2, [this] { change_random_subscription(); }},
       {8, [this] { start_random_move(); }},         {20, [this] { inject_random_fault(); }},
-      {60, [this] { start_random_force_black(); }}, {60, [this] { start_direct_force_black(); }}};
+      {60, [this] { start_random_force_black(); }}, {60, [this] { start_direct_force_black(); }},
+      {10, [this] { repeat_force_black(); }}};
   for (int step = 0; step < 1000; ++step) {
     for (const auto& [period, run_action] : actions) {
       if (draw_index(period) == 0) {

@@ -134,6 +134,31 @@ TEST_F(ShardMoveTest, DirectOverrideThatOnlyTheRelaysHaveHoldsTheMoveAndArrivesW
   EXPECT_THAT(target_.controllers[1].overrides->get_entries(), testing::ElementsAre(alice_black_));
 }
 
+TEST_F(ShardMoveTest, DirectOverrideThatTheTargetHasDiscardedBeforeTheMoveIsNotConfirmedAfterIt) {
+  target_.add_relays(1, {});
+  SubscribingRelay& relay = target_.relays[0];
+  target_.partition_from_controllers(relay);
+  relay.kill();
+  relay.start();
+  wire::DirectOverride request;
+  request.set_id(9);
+  request.set_creator_id(to_integer(kAlice));
+  const DirectOverrideSender sender(network.add_node("admin", Role::kAdmin),
+                                    {relay.options.endpoint.address()}, request);
+  ASSERT_TRUE(network.run_until([&] { return relay.get_overrides().is_forced_black(kAlice); }));
+  network.heal_all();
+  ASSERT_TRUE(
+      network.run_until([&] { return relay.has_lease() && !relay.get_overrides().is_forced_black(kAlice); }));
+  start_move(0, 1, {shard_});
+  ASSERT_TRUE(run_until_idle());
+  EXPECT_FALSE(network.run_until([&] { return sender.is_complete(); }, 2s));
+
+  // The command also sends that ID to the controllers, for which it is no repetition.
+  EXPECT_EQ(target_.change_override(0, {.entry = alice_black_, .direct_id = 9}), Outcome::kStored);
+  EXPECT_TRUE(relay.get_overrides().is_forced_black(kAlice));
+  EXPECT_TRUE(network.run_until([&] { return sender.is_complete(); }, 2s));
+}
+
 TEST_F(ShardMoveTest, ShardsStayServedUntilTheTargetHasRoomForTheirStreams) {
   source_.stream_counts.at(to_integer(shard_)) = 300;
   target_.room_stream_count = 299;
