@@ -59,7 +59,14 @@ RelayHistory::RelayHistory(std::filesystem::path path, std::chrono::nanoseconds 
       throw std::runtime_error("it does not hold a RelayList message");
     }
     start_time_ = list.start_unix_nanoseconds();
-    for (const RelayAddress& relay : list.relays()) {
+    for (RelayAddress& relay : *list.mutable_relays()) {
+      // An open downtime assumes that there is no further contact. get_stored_list() derives it again.
+      auto& downtimes = *relay.mutable_downtimes();
+      downtimes.erase(std::remove_if(downtimes.begin(), downtimes.end(),
+                                     [](const Interval& downtime) {
+                                       return downtime.last_unix_nanoseconds() == kUnboundedTime;
+                                     }),
+                      downtimes.end());
       restore_holders(relays_[relay.name()] = relay);
     }
   } catch (const std::runtime_error& error) {

@@ -51,6 +51,17 @@ TEST_F(RelayHistoryTest, RelayThatOnlyRequestedLeasesSharesTheNameWithItsSuccess
   }
 }
 
+TEST_F(RelayHistoryTest, RelayThatReconnectsAfterARestartOfTheControllerHasNoDowntime) {
+  history_->set_earlier_leases_ended(1);
+  history_->record_request(create_request(1));
+  restart_controller();
+  history_->record_connection("relay", true);
+  // The only one begins when the lease of the last contact ends.
+  const RelayAddress relay = history_->get_list().relays(0);
+  ASSERT_EQ(relay.downtimes_size(), 1);
+  EXPECT_GE(relay.downtimes(0).first_unix_nanoseconds(), relay.contact_unix_nanoseconds() + 1h / 1ns);
+}
+
 TEST_F(RelayHistoryTest, EventLoopsRestartsAndGracefulReplacementsShareNothing) {
   for (std::uint64_t disk_id = 1; disk_id < 300; ++disk_id) {
     for (const char* identity : {"first loop", "second loop", "restarted at another address"}) {
