@@ -56,10 +56,6 @@ add_custom_target(version_source
   BYPRODUCTS version.cpp WORKING_DIRECTORY ${PROJECT_SOURCE_DIR} VERBATIM)
 add_executable(privacy-relay ${cli_sources} ${CMAKE_BINARY_DIR}/version.cpp)
 target_link_libraries(privacy-relay PRIVATE all_modules CLI11::CLI11 absl::time)
-# It replaces malloc(), which the sanitizers do themselves. See journal/reconnect-storm.md.
-if(CMAKE_BUILD_TYPE STREQUAL Release)
-  target_link_options(privacy-relay PRIVATE LINKER:--push-state,--no-as-needed,-lmimalloc,--pop-state)
-endif()
 
 include(cmake/video.cmake)
 include(cmake/install.cmake)

@@ -48,6 +48,6 @@ file(STRINGS scripts/packages-build.txt development_packages REGEX "-dev$|^pkg-c
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64)
   list(APPEND development_packages libipsec-mb-dev)
 endif()
-list(FILTER development_packages EXCLUDE REGEX "mimalloc|gtest|gmock|rapidcheck|libav|heif|libdlib|openblas|yuv|swresample|jpeg|sqlite|libsrt|seccomp")
+list(FILTER development_packages EXCLUDE REGEX "gtest|gmock|rapidcheck|libav|heif|libdlib|openblas|yuv|swresample|jpeg|sqlite|libsrt|seccomp")
 list(JOIN development_packages ", " CPACK_DEBIAN_DEVELOPMENT_PACKAGE_DEPENDS)
 include(CPack)

@@ -98,8 +98,10 @@ class Camera:
             self.requests.append(request)
             status, headers, body = self.create_response(request)
             counter = re.search("CSeq: .*\n", request)[0]
-            connection.sendall(f"RTSP/1.0 {status} -\r\n{counter}{headers}Content-Length: {len(body)}\r\n\r\n"
-                               f"{body}".encode())
+            response = f"RTSP/1.0 {status} -\r\n{counter}{headers}Content-Length: {len(body)}\r\n\r\n{body}"
+            # A client that has closed the connection may have sent further requests before that.
+            with contextlib.suppress(ConnectionError):
+                connection.sendall(response.encode())
         return request
 
     def serve_client(self):

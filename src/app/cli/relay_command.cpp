@@ -1,5 +1,4 @@
 #include <fmt/format.h>
-#include <mimalloc.h>
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
@@ -17,9 +16,6 @@
 #include "foundation/security/tokens.h"
 #include "relay/audit/recorder.h"
 #include "relay/stream/relay.h"
-
-// Only a release build links mimalloc.
-#pragma weak mi_option_set
 
 namespace privacy_relay {
 namespace {
@@ -137,16 +133,7 @@ std::unique_ptr<audit::Recorder> create_audit_recorder(Node& node, const Config&
                                            config, std::move(relay), node.get_metrics());
 }
 
-// Puts the heaps of the threads that start later on huge pages, which saves about 5% of the CPU time.
-void enable_huge_pages() {
-  if (&mi_option_set != nullptr) {
-    mi_option_set(mi_option_large_os_pages, 1);
-    mi_option_set(mi_option_eager_commit_delay, 0);
-  }
-}
-
 void run_relay(RelayFlags flags) {
-  enable_huge_pages();
   const Config config = flags.load_cell_config();
   flags.worker_pool = config.get_worker_pool(flags.zone);
   Node node({.role = Role::kRelay,

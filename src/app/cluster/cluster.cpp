@@ -16,6 +16,10 @@
 namespace privacy_relay {
 namespace {
 
+// Puts each thread's whole heap on transparent huge pages, as the relay's systemd unit does.
+constexpr const char* kHugePageHeapSetting =
+    "GLIBC_TUNABLES=glibc.malloc.hugetlb=1:glibc.malloc.top_pad=67108864";
+
 constexpr Duration kKillTimeout = 30s;
 constexpr std::streamoff kLogExcerptBytes = 2'000;
 
@@ -119,10 +123,13 @@ void Cluster::start_node(std::size_t node_index) {
     return;
   }
   const ResourceUsage usage = process.sample_usage();
-  const ChildProcessOptions options{.executable = state_->executable,
-                                    .arguments = node.arguments,
-                                    .log_path = node.log_path,
-                                    .is_process_group_leader = true};
+  ChildProcessOptions options{.executable = state_->executable,
+                              .arguments = node.arguments,
+                              .log_path = node.log_path,
+                              .is_process_group_leader = true};
+  if (node.role == Role::kRelay) {
+    options.additional_environment.emplace_back(kHugePageHeapSetting);
+  }
   process.child = std::make_shared<ChildProcess>(options);
   process.previous_usage = usage;
 }

@@ -68,6 +68,8 @@ env:
   - {name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
   {{- if has .role (list "store" "controller") }}
   - {name: POD_INDEX, valueFrom: {fieldRef: {fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']"}}}
+  {{- else if eq .role "relay" }}
+  - {name: GLIBC_TUNABLES, value: "glibc.malloc.hugetlb=1:glibc.malloc.top_pad=67108864"}
   {{- end }}
 securityContext:
   allowPrivilegeEscalation: false
