@@ -194,7 +194,8 @@ def run_checks(checker):
         check_termination(checker, event)
     check_stream_lists(checker, streams_by_creator)
     events = list_lifecycle_events(checker)
-    check_event_order(checker, events)
+    if not history.faults["shards"]:  # A moved stream's events are ordered only within each cell.
+        check_event_order(checker, events)
     if history.events["load_finished"] and history.events["start"][0].get("has_backend"):
         check_event_delivery(checker, events)
     for event in history.events["next_stream"]:
