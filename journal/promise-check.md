@@ -5,6 +5,54 @@ shares neither: it records what real clients send and receive under random fault
 
 ## The 30-minute runs
 
+### Cells, the backend and shared connections
+
+Each run was made once, on the same saturated machine as those of 747217b9, with `--extended --backend` and without `--allow-stalls`. All but the pictures and the first two of cells also had `--shared-connections`.
+The runs of cells used the branch that became c4ea792d. **No run had an unprocessed frame or a lost face write. One lost a `force-black`.**
+
+| Run | Commit | Seed | Minutes; cores | Faults | Output frames | Face writes | Failed checks |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `checker`, `--infrastructure` | 9d1ca3c1 | 1970073270 | 30; 7 | 1,260 | 1,009,485 | 20,360 | `shed order` (29), `visible again` (11), `audit` (30), `stream list` (4), `P5 refusals` (3). 2 of 189,363 frames were black under tolerated faults, and the p99 was 127 ms. |
+| 3 cells, time scale 0.5 | Before c4ea792d | 832713462 | 30; 4 | 124 of cells, 267 moves | 647,337 | 29,636 | **`force-black`** (108 frames of one stream), **`audit API`** (6). None of 283,305 frames in healthy cells was black, and 260 moves of streams cost 249 frames. |
+| `checker`, `--infrastructure` | a5ede381 | 141196141 | 12; 7 | 497 | 431,249 | 7,266 | `shed order` (14), `visible again` (22), `audit time` (3), 11 frames of kept streams |
+| 3 cells, time scale 0.3 | Before c4ea792d | 4285105240 | 7; 4 | 247 | 157,042 | 5,969 | `cell writes` (6) |
+| 3 cells, time scale 0.5 | Before c4ea792d | 1013735594 | 1.3; 4 | 43 | 26,411 | 2,025 | `shard owner` (26) |
+| `witness`, opaque, time scale 0.6 | 8cbc89e1 | 1494802202 | 5; 6 | 146 | 187,850 | 3,785 | Four black ratios, from 91 and 12 frames |
+| Pictures with guests, SFace | a5ede381 | 3201315088 | 4; 6 | | 1,792 | | None. 219 frames showed a guest. |
+| `checker`, 12 streams, time scale 0.4 | 845d842c | 1832335209 | 1.5; 5 | | 28,280 | 1,166 | `P5 refusals` (2) at the start; `relay stall`, because a hedge is too late for workers of 40 ms |
+
+| Finding | Cause |
+| --- | --- |
+| A `force-black` succeeded and was lost, 1 of 411 | **The product.** The target of a move was killed and restarted. Its relays stored the direct override, and its controllers recorded the request's ID without an entry, because the shard was still arriving. After the activation, the repeated request changed nothing and was confirmed. |
+| The audit confirmed a period without records, in which frames were shown | **The product**, also with one cell, and 02fe6bb has the same code. A controller saved each relay's open downtime, and after a restart loaded it as a finished one without an end. Reproduced in 2 of 2 runs with a restart, and 0 of 2 without. Our first three reproductions failed, because that downtime starts 190 s later. |
+| A `replaced` stream was later listed as `ended` | **The product.** Its publisher had finished on a relay that did not know the successor yet. The API now keeps the first state. |
+| `visible again`: every stream was `no_lease` for 10 s | **The product**: [a fence before the outage](bugs/fence-before-outage.md), which the last case of `recovery` provokes |
+| `shed order` | **The product**, as on 747217b9 |
+| `audit time`: 3 frames without a record, 0.25 to 0.34 s before their relay's kill | Probably the writer thread on a busy host. The manual says 100 ms. |
+| `audit`: 30 frames without a record | Probably the check. Their relay's disk was full, and its address was taken over. Not traced further, and the check is unchanged. |
+| `P5 refusals`, at 1 to 8% below the limit | Not traced. Two came while three workers were being removed. |
+| `witness`: 91 frames as 100 clients sent random bytes in a surge; 12 as three controllers started | Not traced. The probes recorded stalls of 25 to 120 ms throughout. |
+| `cell writes` | The check, in the three that we read: the one attempt ended with the fault of another cell's controller. The record now names that controller. |
+| `shard owner` | The check: creator 1000 shares a shard with creator 9. |
+| Two subscribers failed after a cell had been down for 24 s | The known limit on a stream's last frames. The check of cells now exempts it. |
+
+In the runs before 9d1ca3c1, two of the three followers stopped early: a Python `Subscriber` whose next stream has already ended fails with `UNKNOWN_STREAM`, also on each retry. The follower now continues from its `stream_id`.
+
+### Aimed tests
+
+| Subject | Result |
+| --- | --- |
+| Worker pools | **A leak, since fixed.** Streams followed their relays when those restarted in another pool: 725 to 913 raw frames in 10 s, in 3 of 3 runs. A worker that did so got none. |
+| A move to a cell without the stream's pool | No leak, but the streams had no output. Since fixed; we did not repeat it. |
+| 16 restores with guests, and about 65 with cells, from random backups around interrupted moves | No deleted face or revoked guest returned, no loss was unreported, no override was lost, and no shard had two owners. |
+| `force-black` without the owner's controllers: with stale hints, with one cell's configuration, and from 02fe6bb | It was in effect, or exited with 1. |
+| Clients of 02fe6bb across moves | One output for each frame, and at most one black frame for a move |
+| WHIP to RTMPS and WebRTC, with 8 moves, `force-black`, deletions and wrong workers | No leak, and 2 blank frames. Chromium played the sound 53 ms late, and 2.8 s late in one window. |
+| A new HLS session asks for earlier segments | 404 |
+| Sound across the undo of `force-black` | After 2 of 6 pauses of a codec that outlasted the undo, 64 ms of sound from during the override left. Without a pause, nothing older than 20 ms did. |
+
+Not tried: a guest's expiry with skewed clocks, the erasure of a moved shard from the disks, and node enrollment.
+
 ### Commit 747217b9
 
 Two runs with `--extended --infrastructure --client-core-count 3`, side by side on 7 cores each of a 32-core virtual machine. Compilers and simulators saturated every core at idle
