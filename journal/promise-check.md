@@ -23,7 +23,7 @@ The runs of cells used the branch that became c4ea792d. **No run had an unproces
 
 | Finding | Cause |
 | --- | --- |
-| A `force-black` succeeded and was lost, 1 of 411 | **The product.** The target of a move was killed and restarted. Its relays stored the direct override, and its controllers recorded the request's ID without an entry, because the shard was still arriving. After the activation, the repeated request changed nothing and was confirmed. |
+| A `force-black` succeeded and was lost, 1 of 411 | **The product.** The target of a move was killed and restarted. Its relays stored the direct override, and its controllers recorded the request's ID without an entry, because the shard was still arriving. After the activation, the repeated request changed nothing and was confirmed. Killing the target while a shard is frozen lost 3 of 3 overrides, and 0 of 3 with the fix, b68b4ca0. |
 | The audit confirmed a period without records, in which frames were shown | **The product**, also with one cell, and 02fe6bb has the same code. A controller saved each relay's open downtime, and after a restart loaded it as a finished one without an end. Reproduced in 2 of 2 runs with a restart, and 0 of 2 without. Our first three reproductions failed, because that downtime starts 190 s later. |
 | A `replaced` stream was later listed as `ended` | **The product.** Its publisher had finished on a relay that did not know the successor yet. The API now keeps the first state. |
 | `visible again`: every stream was `no_lease` for 10 s | **The product**: [a fence before the outage](bugs/fence-before-outage.md), which the last case of `recovery` provokes |

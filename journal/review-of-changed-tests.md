@@ -96,3 +96,27 @@ No existing scenario changed, and no expected failure was added. Four were remov
 | The gateway's tests retry a phone after `NO_CAPACITY` | It is their set-up. Refusals are asserted without a retry. |
 | `make test` runs a cluster for every three cores instead of four | No assertion changed, but each test has less CPU time. |
 | `paused_relay_emits_late_visible_frames` waits until the relay has stopped | The assertion is about frames that were published to a stopped relay, and its limit and pauses are unchanged. The case still fails in about 1 of 50 runs, through a known issue. |
+
+## Changes from 747217b9 to b68b4ca0
+
+A model that wrote none of them read every hunk that removes a line from an existing test, model or scenario, and those of the benchmarks' scripts up to 2be41cb7. It did not run them. Its own changes to the promise check have
+[another reviewer](changed-tests-promise-check.md), except for two that only apply with `--cells`: the known limit on the last frames, and the order of events across a move.
+
+| Weaker | How | Judgment |
+| --- | --- | --- |
+| `RandomizedRun::check_visibility` | A successor gets one lease and 1 s, instead of 5 s. | Only with a longer lease than the default, or during a mandatory wait. A real run had such a successor black for 7 s, which is now a known issue. |
+| `RandomizedRun::is_filled_by_steady_streams` | With `witness`, it expects up to 50 canaries a second less capacity for each relay. | It is an upper bound, not a count. A full pool must now admit a small stream, which is stricter. |
+| `MaskTest.CoverDependsOnly…` | A cover may have six cells of its own across. | The product shows more of a stranger than before. [soft-masks.md](soft-masks.md) has the author's evidence, which was not repeated. |
+| `StreamedNetworkTest` | A tolerance of 0.03 instead of 0.02 | It follows the rounding to int16. |
+| `test_policy_is_chosen_for_each_stream` | It waits for 12 pictures in a row without the scene, instead of asserting the last 5. | A scene that appears only now and then under `creator_only` would pass. A stranger still fails. |
+| `six_cells.toml` | It measures 4 s instead of 8. | The scenario is new, but its figure needs that statement. |
+| `compare_peers.py`, `measure_storm.py` | The shared ratio uses a gateway's certificate. The storm's load runs at nice 5, with another window. | Their figures cannot be compared with earlier ones. |
+
+| Not weaker | Why |
+| --- | --- |
+| The regression cases' directories, and paths of documents | No assertion changed. |
+| `ConcurrencyLimitTest`, `ShortQueueAfterAllStreamsHaveReturned…` | Deleted with mechanisms that were added after 747217b9 |
+| The HLS test, `gateway_check.py`, `SlowDissolveEndsTheReuse…`, `DrainToARelayThatHasJustStarted…`, `CipherProviderTest` | Stricter, or no longer skipped |
+| `QueuedRequestIsSentOnce`, `NameResolutionTest`, `WritesFullPackets…`, `TlsSessionTest`, `EmbeddingScheduleTest`, two of `ShardMoveTest` | Another set-up for the same outcome |
+| `test_alerts.py`; the audit in `test_backend_control.py` | One new metric needs webhooks. The second repeats its query for up to 10 s, with the same assertions. |
+| SRT may have `strangers`; a guest's revocation may get 404 | The product changed, and new tests cover both. |
