@@ -73,7 +73,7 @@ By the earlier method, which switches each change every 200 ms. µs per frame fo
 | 256 substreams for each connection, in whole runs | | +2.3 and −2.1 | No |
 | Batches 1 ms longer | | −0.6 shared, −0.3 own | No |
 
-Linking mimalloc had silently taken the relay's heap off huge pages, because `GLIBC_TUNABLES` does not apply to it. The relay now asks mimalloc for them.
+Linking mimalloc had silently taken the relay's heap off huge pages, because `GLIBC_TUNABLES` does not apply to it. The figures above, except those with the layer alone, are with mimalloc, which has since been removed.
 
 ## Where the rest goes
 
@@ -108,4 +108,3 @@ That is not traced. It had no blank with 200 real streams, or with 800 simulated
 
 - `src/media/codec` copies compressed packets with `std::ranges::copy` too.
 - `bench` should report the delay of all viewers.
-- mimalloc may have made the cache of libssl's buffer unnecessary.
