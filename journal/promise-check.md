@@ -24,7 +24,7 @@ The runs of cells used the branch that became c4ea792d. **No run had an unproces
 | Finding | Cause |
 | --- | --- |
 | A `force-black` succeeded and was lost, 1 of 411 | **The product.** The target of a move was killed and restarted. Its relays stored the direct override, and its controllers recorded the request's ID without an entry, because the shard was still arriving. After the activation, the repeated request changed nothing and was confirmed. Killing the target while a shard is frozen lost 3 of 3 overrides, and 0 of 3 with the fix, b68b4ca0. |
-| The audit confirmed a period without records, in which frames were shown | **The product**, also with one cell, and 02fe6bb has the same code. A controller saved each relay's open downtime, and after a restart loaded it as a finished one without an end. Reproduced in 2 of 2 runs with a restart, and 0 of 2 without. Our first three reproductions failed, because that downtime starts 190 s later. |
+| The audit confirmed a period without records, in which frames were shown | **The product**, also with one cell, and 02fe6bb has the same code. A controller saved each relay's open downtime, and after a restart loaded it as a finished one without an end. Reproduced in 2 of 2 runs with a restart, and 0 of 2 without. Our first three reproductions failed, because that downtime starts 190 s later. With the fix, 6e1ae300, the period is unconfirmed. |
 | A `replaced` stream was later listed as `ended` | **The product.** Its publisher had finished on a relay that did not know the successor yet. The API now keeps the first state. |
 | `visible again`: every stream was `no_lease` for 10 s | **The product**: [a fence before the outage](bugs/fence-before-outage.md), which the last case of `recovery` provokes |
 | `shed order` | **The product**, as on 747217b9 |
@@ -42,8 +42,8 @@ In the runs before 9d1ca3c1, two of the three followers stopped early: a Python 
 
 | Subject | Result |
 | --- | --- |
-| Worker pools | **A leak, since fixed.** Streams followed their relays when those restarted in another pool: 725 to 913 raw frames in 10 s, in 3 of 3 runs. A worker that did so got none. |
-| A move to a cell without the stream's pool | No leak, but the streams had no output. Since fixed; we did not repeat it. |
+| Worker pools | **A leak, since fixed and tested again.** Streams followed their relays when those restarted in another pool: 725 to 913 raw frames in 10 s, in 3 of 3 runs. A worker that did so got none. |
+| A move to a cell without the stream's pool | No leak, but the streams had no output. The move now waits, and the streams lose no frame. |
 | 16 restores with guests, and about 65 with cells, from random backups around interrupted moves | No deleted face or revoked guest returned, no loss was unreported, no override was lost, and no shard had two owners. |
 | `force-black` without the owner's controllers: with stale hints, with one cell's configuration, and from 02fe6bb | It was in effect, or exited with 1. |
 | Clients of 02fe6bb across moves | One output for each frame, and at most one black frame for a move |
