@@ -47,3 +47,5 @@ See [gateway-ingest.md](gateway-ingest.md).
 | `test_policy_is_chosen_for_each_stream` | It waits for the expected pictures, and its first phone uses SRT | It failed whenever a black frame fell into its last second. It now requires 10 pictures with the scene and 12 in a row without, instead of 5 and 5. |
 | `QueryAndSrtOnlyNarrowThePolicy` | SRT gets `strangers`, unless its query narrows that | The decoder now sees its losses: `test_decoder_sees_a_loss_that_only_the_sequence_numbers_of_srt_show` |
 | `Gateway.start_phone()` | Every phone is offered until it is admitted. Tests of refusals use `offer_phone()`. | A busy host lowers the pool's capacity |
+
+`test_only_the_creator_is_shown_while_a_relay_dies_and_workers_lie` required that a refused `subscribe` prints nothing. It is refused at the first verified frame, so on a busy host it printed black frames first. The test now allows those, which have no pixels. No second model has reviewed this change.

@@ -1,5 +1,6 @@
 """From a phone through MediaMTX and the gateway to a viewer, whose recording is decoded and judged."""
 import contextlib
+import json
 import os
 import re
 import signal
@@ -49,7 +50,9 @@ def test_only_the_creator_is_shown_while_a_relay_dies_and_workers_lie(start_clus
     _, viewer = start_broadcast(gateway, clip_path)
     hls_viewer = gateway.start_viewer("hls.ts", gateway.format_watch_url(protocol="hls"))
     result = gateway.cluster.run_command("subscribe", "--creator", 42, "--format", "json", check=False)
-    assert result.returncode == 1 and "comes through a gateway" in result.stderr and not result.stdout
+    assert result.returncode == 1 and "comes through a gateway" in result.stderr
+    # It is refused at the first verified frame.
+    assert all(json.loads(line)["outcome"] == "black" for line in result.stdout.splitlines())
 
     max(gateway.cluster.relays, key=lambda relay: relay.get_metric("verified_frames_total")).kill()
     gateway.wait_for_frames(HISTORY_FRAME_COUNT)

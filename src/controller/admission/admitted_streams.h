@@ -37,6 +37,8 @@ struct AdmittedStream {
   std::uint32_t rebalanced_epoch = 0;
   // False until a client may have learned the placement. Until then the primary can be replaced freely.
   bool is_disclosed = false;
+  // The first standby that was replaced since the primary last reported. The publisher may have moved there.
+  std::string replaced_standby_address;
   bool is_deferred = false;  // Counted and placed, but not sent to its relays yet.
   bool is_withheld = false;  // Likewise, until its record has been read or written.
   bool was_opened = false;   // A relay has reported an epoch, also one of a publisher that has left.

@@ -364,6 +364,9 @@ void PlacementReconciler::apply_status(RelayAllocation& relay, AdmittedStream& s
     installer_.send_release(relay, stream.assignment.placement(), wire::RELEASE_MOVED);
     return;
   }
+  if (&relay == stream.relays.primary && generation == stream.get_generation()) {
+    stream.replaced_standby_address.clear();
+  }
   installation->confirmed_generation = generation;
   installation->has_face = !status.lacks_face();
   installation->sent_generation = std::max(installation->sent_generation, generation);

@@ -32,6 +32,9 @@ void StreamInstaller::place_stream(AdmittedStream& stream, RelayPair pair) {
   const auto is_leaving = [pair](const RelayAllocation* relay) {
     return relay != nullptr && relay != pair.primary && relay != pair.standby;
   };
+  if (is_leaving(stream.relays.standby) && stream.replaced_standby_address.empty()) {
+    stream.replaced_standby_address = stream.relays.standby->endpoint.address();
+  }
   stream.assignment.set_may_be_opened(
       stream.assignment.may_be_opened() || stream.was_opened ||
       (stream.is_disclosed && (is_leaving(stream.relays.primary) || is_leaving(stream.relays.standby))));

@@ -302,6 +302,9 @@ std::vector<std::string> StreamLifetimes::list_unreachable_relays(const Admitted
       addresses.push_back(relay->endpoint.address());
     }
   }
+  if (!addresses.empty() && !stream.replaced_standby_address.empty()) {
+    addresses.push_back(stream.replaced_standby_address);
+  }
   return addresses;
 }
 

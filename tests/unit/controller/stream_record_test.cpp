@@ -154,6 +154,20 @@ TEST_F(StreamRecordTest, StreamOnAnUnreachableRelayIsNeitherDeniedNorResumedUnti
   EXPECT_EQ(locate_stream(creator_id).error().code(), wire::UNKNOWN_STREAM);
 }
 
+// The publisher may have moved to the standby that was cut off together with the primary.
+TEST_F(StreamRecordTest, StreamDoesNotExpireUntilItsReplacedStandbyReturnsToo) {
+  const auto start_relay = [this](const wire::RelayEndpoint& endpoint) {
+    plane.start_relay(std::stoul(endpoint.node_name().substr(std::size("relay"))));
+    plane.network.run_for(5s);
+  };
+  kill_relays(placement);
+  plane.network.run_for(100s);
+  start_relay(placement.primary());
+  EXPECT_EQ(locate_stream(creator_id).error().code(), wire::UNAVAILABLE);
+  start_relay(placement.standby());
+  EXPECT_EQ(locate_stream(creator_id).error().code(), wire::UNKNOWN_STREAM);
+}
+
 TEST_F(StreamRecordTest, StreamOnALostRelayExpires) {
   primary.runtime.kill();
   plane.network.run_for(200s);
