@@ -45,6 +45,10 @@ StreamLocator::StreamLocator(Runtime& runtime, ControllerSession& controllers, c
 }
 
 void StreamLocator::record_update(const wire::SubscriptionUpdate& update) {
+  // After an outage, a controller may locate a stream before its primary has reported the end.
+  const bool is_located_after_end =
+      stream_.placement.has_end_sequence() ||
+      (phase_ == Phase::kTentative && update.has_end_sequence() && !update.is_replaced());
   phase_ = update.epoch() == 0 ? phase_ : Phase::kFollowing;
   stream_.stream_token = update.stream_token();
   adopt_newer_placement(stream_.placement, update.placement());
@@ -53,6 +57,9 @@ void StreamLocator::record_update(const wire::SubscriptionUpdate& update) {
     stream_.has_publisher_end = stream_.has_publisher_end || !update.is_replaced();
     stream_.end_sequence =
         std::max(SequenceNumber{update.end_sequence()}, stream_.end_sequence.value_or(SequenceNumber{}));
+  }
+  if (is_located_after_end && stream_.end_sequence) {
+    stream_.placement.set_end_sequence(to_integer(*stream_.end_sequence));
   }
 }
 
