@@ -93,6 +93,22 @@ On 35b368e, `full_pool` had 7,000 to 13,000 blanks during its ramp in all three 
 Other changes lie in between, among them the allocator and the record layer, and each set of runs had a new machine. The simulator shows nothing of it.
 In a small local run the relays took 7,973 page faults in 6 s, against 19 before mimalloc and 2,271 without its decommit and reset.
 
+On a 32-core Intel machine the ramp of `full_pool` does not show a regression, in one run each: 945 for a build with only the first two changes, 0 for b68b4ca, 0 without mimalloc's decommit, and 31,766 without mimalloc and huge pages.
+So the load is near the machine's limit, and the last AMD machine may have been slower. That is not proved.
+
+## The cutoff after the loss of the leader
+
+`expired_cutoff_blanks_kept_streams` failed once. Its pool is 97% busy, and without the median each relay's noise could shed the last kept stream, which then lacked the margin to return.
+
+| Build | Runs in which a kept stream lost frames; that failed |
+| --- | --- |
+| 845d842 | 4 of 10; 0 |
+| b68b4ca | 1 of 10; 1 |
+| The same target wait with and without a leader | 7 of 24; 1 |
+| A relay keeps the last median while its own share is within about a stream of it (chosen) | 0 of 36; 0 |
+
+A stream that is shed at the moment of the loss can now stay shed although it would barely fit.
+
 ## Left to do
 
 0. Compare 35b368e with 845d842 on one machine, for the section above.

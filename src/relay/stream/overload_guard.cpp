@@ -96,7 +96,12 @@ bool OverloadGuard::has_median(TimePoint now) const {
 // A relay that disagrees by more than the error reaches other workers than the rest. `step` is one stream.
 bool OverloadGuard::should_follow_median(double step) const {
   const double difference = pool_.get_share() - median_pool_share_;
-  return pool_.is_shedding() && has_median(context_.runtime.now()) &&
+  if (median_pool_share_ > 0 && !has_median(context_.runtime.now())) {
+    // The leader is lost. Its last cutoff keeps the relays in agreement while it is right within a stream.
+    return is_following_median_ && pool_.is_shedding() && !pool_.has_backlog() && difference > -step &&
+           difference < 2 * step;
+  }
+  return pool_.is_shedding() && median_pool_share_ > 0 &&
          difference > -LoadShedder::kDemandError * median_pool_share_ &&
          difference < LoadShedder::kDemandError + step;
 }
