@@ -21,6 +21,17 @@ The gateway multiplied the highest cost of a stream in any 2 s of the last minut
 The first run on 32 idle cores (AMD EPYC, AVX2, `clip.py`'s street with eight faces, two workers for each frame) admitted 15 streams at 1.88 cores each, and had 68,000 blanks per million. The gateway and the pool had each been given most of the host:
 the gateway used 13.4 cores and the workers 14.1. The host was 88% busy, and its virtual cores waited for 29 s in all. `up` now divides the cores by the policy.
 
+With one worker for each frame, two thirds of the cores for the gateway, and `animate.py`'s clip of two people, on the same kind of host:
+
+| Run | Streams | Cores | Blanks per million at the viewers | Counted by the gateway | p99 delay of a mask | Steal time |
+| --- | --- | --- | --- | --- | --- | --- |
+| 30 s | 17 | 21.2 | 588 | 0 black, 5 dropped | Under 40 ms | 1.6% |
+| 600 s | 18 | 22.4 | **1,037** (limit 1,000) | 18 black, 78 dropped, of 324,166 | Under 60 ms | 1.9% |
+
+Each ran once, and the gateway refused the next phone. The long run had 8.15 cores in the gateway, 6.57 in the workers, 4.17 in the encoders and 2.64 in the decoders.
+Its 336 blanks were spread over all viewers, 10 to 33 each. The gateway counted only 96. The other 240 are not traced: a mask that expires in the encoder's process has no counter,
+and a forward step of the output clock counts as missing pictures although none is lost. Exactly 16 streams were not run.
+
 ## Raw pictures
 
 A relay's loop had been raised from 200 to 750 frames a second for thumbnails. But it recognizes the faces of raw pictures itself, about 500 a second, so 24 raw streams of 360p would have hidden their creators (calculated).
@@ -50,4 +61,7 @@ and 7 pauses in a run of 100 s cost nothing.
    That needs an authenticated link between hosts, which libav's RTSP cannot verify, and the creation of paths on the other host.
 2. The pool counts two dispatches for a `creator_only` thumbnail, which takes one.
 3. The run of 30 minutes, and Chromium's, on an idle host.
-4. Real phones, OBS, H.265 over WHIP, lossy links, and many HLS viewers.
+4. Count the masks that expire in the encoder, trace the 240 blanks, and run the full host again. The refusal prints `core_count` with 15 decimals.
+5. In one run with `force-black` and lying workers, one window of Chromium's sound was 2.8 s off. It is not traced.
+6. A decoder that is paused during a `force-black` and resumed after its undoing releases the frames and sound of that time, as a phone's stall would.
+7. Real phones, OBS, H.265 over WHIP, lossy links, and many HLS viewers.
