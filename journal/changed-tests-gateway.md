@@ -49,3 +49,4 @@ See [gateway-ingest.md](gateway-ingest.md).
 | `Gateway.start_phone()` | Every phone is offered until it is admitted. Tests of refusals use `offer_phone()`. | A busy host lowers the pool's capacity |
 
 `test_only_the_creator_is_shown_while_a_relay_dies_and_workers_lie` required that a refused `subscribe` prints nothing. It is refused at the first verified frame, so on a busy host it printed black frames first. The test now allows those, which have no pixels. No second model has reviewed this change.
+| `test_browser_publishes_with_whip_and_watches_with_webrtc` | The page is opened again after a refusal | Chromium's start can lower the pool's capacity, and the page did not retry |

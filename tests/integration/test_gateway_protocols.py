@@ -126,11 +126,14 @@ def test_browser_publishes_with_whip_and_watches_with_webrtc(start_cluster, tmp_
     gateway = start_gateway(start_cluster, "")
     with start_browser(tmp_path / "profile", f"--use-file-for-fake-video-capture={tmp_path / 'camera.y4m'}",
                        f"--use-file-for-fake-audio-capture={tmp_path / 'microphone.wav'}") as browser:
-        browser.get(gateway.format_page_url("phone", "publish"))
-        wait_until(browser.find_element(By.ID, "publish-button").is_displayed)
-        Select(browser.find_element(By.ID, "video-codec")).select_by_value("h264/90000")
-        browser.find_element(By.ID, "audio-voice").click()  # Noise suppression would remove the tone.
-        browser.find_element(By.ID, "publish-button").click()
+        def start_phone():
+            browser.get(gateway.format_page_url("phone", "publish"))
+            wait_until(browser.find_element(By.ID, "publish-button").is_displayed)
+            Select(browser.find_element(By.ID, "video-codec")).select_by_value("h264/90000")
+            browser.find_element(By.ID, "audio-voice").click()  # Noise suppression would remove the tone.
+            browser.find_element(By.ID, "publish-button").click()
+            return browser
+        gateway.admit_phone(start_phone)
         assert_viewer_gets_creator_and_sound(gateway, "rtmps")
 
         browser.switch_to.new_window()
