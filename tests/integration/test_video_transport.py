@@ -16,7 +16,7 @@ from test_video_damage import (ENCODERS, FRAME_COUNT, KEY_FRAME_INTERVAL, TS_PAC
 from test_video_network import find_free_ports, wait_for_listener
 from video_support import MEDIAMTX, probe_video, run_ffmpeg
 
-RECORD_HEADER_SIZE = 24  # See codec_record.h.
+RECORD_HEADER_SIZE = 32  # See codec_record.h.
 
 
 class Clip:

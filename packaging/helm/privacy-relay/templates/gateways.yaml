@@ -34,6 +34,7 @@ spec:
           restartPolicy: Always
           args: [viewer-authorizer]
           {{- include "container" $context | nindent 10 }}
+            - {name: media-certificate, mountPath: /etc/privacy-relay-media}
       containers:
         - name: gateway
           args: [gateway, "--name=$(POD_NAME)", "--http-listen=$(POD_IP):7701"]
