@@ -50,3 +50,6 @@ See [gateway-ingest.md](gateway-ingest.md).
 
 `test_only_the_creator_is_shown_while_a_relay_dies_and_workers_lie` required that a refused `subscribe` prints nothing. It is refused at the first verified frame, so on a busy host it printed black frames first. The test now allows those, which have no pixels. No second model has reviewed this change.
 | `test_browser_publishes_with_whip_and_watches_with_webrtc` | The page is opened again after a refusal | Chromium's start can lower the pool's capacity, and the page did not retry |
+
+The manual's video pilot started its viewer once the gateway's output had begun. That output now fills gaps with black frames, and the first ten that the viewer got were such frames, so the viewer waits for ten verified frames. Its assertions are unchanged.
+In that test the gateway's second verified frame follows its first after 3 s. Whether the phone, an ffmpeg that loops a still, or the gateway causes that is not traced.

@@ -129,3 +129,8 @@ The manual therefore has that table only for `creator_only`.
 | Pictures are copied six times between decoder and encoder, through pipes and vectors | 0.05 cores |
 | SFace in int8 | 0.05 cores |
 | One stream's embeddings share one thread | With AVX2, three or four moving persons lower the frame rate. |
+
+## Quality 50 was withdrawn
+
+With a third JPEG quality of 50 for the most detailed scenes, the background of `test_policy_is_chosen_for_each_stream` was covered where it has no face, in both runs. It passed without that step, which was removed.
+Figures that were measured or calculated with it do not hold for such scenes: `strangers` may need more than 30 Mbit/s there.

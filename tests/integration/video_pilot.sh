@@ -47,6 +47,7 @@ source manual.sh
 # Like a phone and a player, these reconnect until the servers listen and the stream is live.
 until ffmpeg -nostdin -v error -re -loop 1 -framerate 5 -i scene.png -pix_fmt yuv420p -c:v libx264 -preset ultrafast \
   -tune zerolatency -g 5 -f flv -tls_verify 1 -ca_file "$STATE_DIRECTORY/media.crt" "$PUSH_URL"; do sleep 1; done &
-# Until then a viewer gets the offline picture.
-until grep --quiet "is publishing" privacy-relay-media@viewers.log; do sleep 0.2; done
+# Until then a viewer gets the offline picture, or black.
+until curl --silent --noproxy '*' --cacert "$ROOT/etc/privacy-relay/keys/ca.crt" https://127.0.0.1:7701/metrics |
+  grep --quiet 'gateway_frames_total{outcome="verified"} [1-9][0-9]'; do sleep 0.2; done
 ffmpeg -nostdin -v error -y -analyzeduration 500000 -i "$WATCH_URL" -c copy -frames:v 10 viewer.flv

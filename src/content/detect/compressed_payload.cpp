@@ -12,9 +12,9 @@ namespace {
 
 constexpr std::string_view kMagic = "JPG1";
 constexpr std::size_t kPrefixBytes = kMagic.size() + sizeof(std::uint32_t);
-// The first that needs at most one bit for each pixel is used. journal/gateway-cost.md has the effect on
-// detection.
-constexpr std::array kQualities = {85, 65, 50};
+constexpr int kQuality = 85;
+// For a scene that exceeds one bit for each pixel. journal/gateway-cost.md has its effect on detection.
+constexpr int kDetailedSceneQuality = 65;
 
 using JpegHandle = std::unique_ptr<void, decltype(&tjDestroy)>;
 
@@ -37,7 +37,7 @@ Buffer compress_payload(ByteView payload) {
   auto [planes, strides] = list_planes(picture);
   const JpegHandle compressor(tjInitCompress(), tjDestroy);
   unsigned long jpeg_bytes = 0;
-  for (const int quality : kQualities) {
+  for (const int quality : {kQuality, kDetailedSceneQuality}) {
     jpeg_bytes = max_jpeg_bytes;
     if (tjCompressFromYUVPlanes(compressor.get(), planes.data(), width, strides.data(), height, TJSAMP_420,
                                 &jpeg, &jpeg_bytes, quality, TJFLAG_NOREALLOC) != 0) {
