@@ -1,7 +1,7 @@
 # A record layer between nodes
 
 The sixth round of tuning, after [frame-path-floor.md](frame-path-floor.md). The goals, as shares of 02fe6bb's CPU time with 200 streams and 45 workers, were 0.85 at that shape, 0.60
-for a gateway's shared connections with 6 workers, and 0.8 for a viewer. **The first is missed.** The others are met narrowly on a busy Emerald Rapids host, whose runs differ by more than that margin.
+for a gateway's shared connections with 6 workers, and 0.8 for a viewer. **The first is missed.** The others are met narrowly on a busy Emerald Rapids host, whose runs differ by more than that margin, and missed on an idle Zen 3.
 
 ## Problem
 
@@ -24,16 +24,27 @@ Phones and viewers never reach it. Its tests run against OpenSSL, and it has a f
 
 `bench/compare_builds.py`: median µs per frame of the relay, the workers and the clients with their checker, and the shares of the relay and of all three. No run had a wrong frame.
 
-Zen 3, idle, four runs of 6 s, four clusters at a time. The provider did not yet offer its cipher there, and libssl's path had the [slow copy](#wrong-guesses).
+The final code, with glibc's allocator, on an idle Zen 3. Four runs of 6 s, four clusters at a time:
+
+| | µs | Shares | p99, ms |
+| --- | --- | --- | --- |
+| 02fe6bb | 71.9, 118.0, 87.1 | | 32.3 |
+| Own connections, 45 workers | 70.1, 91.2, 91.1 | **0.97, 0.91** | 32.8 |
+| A gateway's shared connections, 6 workers | 46.8, 59.1, 70.2 | **0.65, 0.64** | 32.5 |
+| One of 1,000 viewers; 02fe6bb took 20.4 | 18.8 | **0.92** | 44.3, against 49.4 |
+
+`shared_ratio` was **2.04, 1.82 and 1.87**: 42.6, 47.7 and 47.0 µs against HAProxy with batching at 87, now with the same cipher library. With whole-frame results it was 1.53 to 1.86. `pool_ratio` was 1.37, 1.42 and 1.45.
+
+An earlier series on Zen 3, in the same way. The provider did not yet offer its cipher there, and libssl's path had the [slow copy](#wrong-guesses).
 
 | | µs | Shares | p99, ms |
 | --- | --- | --- | --- |
 | 02fe6bb | 66.0, 105.7, 80.2 | | 32.3 |
-| Own connections, 45 workers | 75.8, 83.0, 93.4 | **1.15, 1.00** | 33.0 |
+| Own connections, 45 workers | 75.8, 83.0, 93.4 | 1.15, 1.00 | 33.0 |
 | The same with a gateway's certificate, so without libssl's records | 54.9, 82.1, 81.5 | 0.83, 0.87 | 32.2 |
 | Shared connections without a certificate, 6 workers | 57.8, 51.2, 82.1 | 0.88, 0.76 | 33.0 |
-| A gateway's shared connections, 6 workers | 42.2, 49.8, 72.0 | **0.64, 0.65** | 32.4 |
-| One of 1,000 viewers; 02fe6bb took 18.2 | 17.2 | **0.95** | |
+| A gateway's shared connections, 6 workers | 42.2, 49.8, 72.0 | 0.64, 0.65 | 32.4 |
+| One of 1,000 viewers; 02fe6bb took 18.2 | 17.2 | 0.95 | |
 
 Emerald Rapids, on four cores while the others compiled and tested:
 
@@ -50,8 +61,8 @@ Emerald Rapids, on four cores while the others compiled and tested:
 | Final: a gateway's, in the same series | 34.1, 41.9, 53.3 | **0.57, 0.59** | 3 |
 | Final: one of 1,000 viewers; 02fe6bb took 17.8 | 14.2 | **0.80** | 4 |
 
-Against the proxies, on the idle Zen 3, three comparisons side by side: the relay took 38.6, 40.3 and 40.3 µs, and the best proxy, HAProxy with batching, 90.0, 88.7 and 81.4. `shared_ratio` was
-**2.33, 2.20 and 2.02**, or 1.67 to 2.00 with whole-frame results. The load now has a gateway's certificate, so these are not comparable with the earlier 1.58. The proxies used OpenSSL's cipher, and the relay libIPSec_MB's.
+Against the proxies, in the earlier series on Zen 3, three comparisons side by side: the relay took 38.6, 40.3 and 40.3 µs, and the best proxy, HAProxy with batching, 90.0, 88.7 and 81.4. `shared_ratio` was
+2.33, 2.20 and 2.02, or 1.67 to 2.00 with whole-frame results. The load now has a gateway's certificate, so these are not comparable with the earlier 1.58. The proxies used OpenSSL's cipher, and the relay libIPSec_MB's.
 
 ## Each change by itself
 
@@ -71,9 +82,10 @@ By the earlier method, which switches each change every 200 ms. µs per frame fo
 | Acknowledge as soon as the second frame is emitted | −0.2 | +2.2 | No |
 | Share a write to a worker up to 110 KB | | +0.6, −0.8 | No |
 | 256 substreams for each connection, in whole runs | | +2.3 and −2.1 | No |
+| No `rep movsb` in `memcpy` (`x86_rep_movsb_threshold`), in whole runs | | +0.3 own, +0.7 shared | No. A copy to 5 or 16 bytes past the source's offset in a page takes 4.2 µs instead of 0.2 there, but that case seems rare. |
 | Batches 1 ms longer | | −0.6 shared, −0.3 own | No |
 
-Linking mimalloc had silently taken the relay's heap off huge pages, because `GLIBC_TUNABLES` does not apply to it. The figures above, except those with the layer alone, are with mimalloc, which has since been removed.
+Linking mimalloc had silently taken the relay's heap off huge pages, because `GLIBC_TUNABLES` does not apply to it. The figures above, except the first table and those with the layer alone, are with mimalloc, which has since been removed.
 
 ## Where the rest goes
 
@@ -88,13 +100,14 @@ Shares of a relay's samples on Emerald Rapids, with the layer alone:
 | CRC-32 and XXH3 | 6% | 5% | |
 | Relay code | 23% | 18% | 10% |
 
-A phone's connection costs a read for each frame, half an acknowledgment, and libssl. The acknowledgment cannot be rarer while a hedge must start within 68 ms. Without libssl that row would meet the relay's limit on Zen 3, but
+A phone's connection costs a read for each frame, half an acknowledgment, and libssl. The acknowledgment cannot be rarer while a hedge must start within 68 ms. Without libssl that row met the relay's limit in the earlier series on Zen 3, but
 a client without a certificate must talk only to a well-kept library.
 
 ## Faults
 
 With shared connections and a gateway's certificate, on 32 cores, one run each, during which the host withheld 55 s of CPU time: `stalling_relays` passed with 171 blanks per million. **`relay_silent` failed with 4,320**, a blank run of 1.8 s and a p99 of 91 ms.
 That is not traced. It had no blank with 200 real streams, or with 800 simulated ones. The load's threads read only 256 KiB from a connection at a time, as a node does; a gateway now reads 4 MiB, as a client does.
+The final code then passed `relay_silent` without a blank, once with the certificate and once without, at under 0.1% steal.
 
 ## Wrong guesses
 
