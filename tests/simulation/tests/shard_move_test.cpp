@@ -116,7 +116,7 @@ class MovingStreamTest : public testing::TestWithParam<std::uint64_t> {
     EXPECT_EQ(violations_.format_violations(), "");
   }
 
-  bench::Random random_{{GetParam()}};
+  bench::Random random_ = bench::Random({GetParam()});
   bench::Scenario scenario_ = create_scenario(GetParam());
   SimulatedNetwork network_{GetParam(), {.latency = 500us, .cpu_costs = kDefaultCpuCosts}};
   std::array<SimulatedCluster, 2> cells_ = {
