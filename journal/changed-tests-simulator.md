@@ -21,3 +21,15 @@ I first took these failures for a slow confirmation, and planned a second way to
 | A successor during a mandatory wait for lost relays | None if that wait outlasts the check, otherwise 5 s | None, or **1 s after its wait**, which may last one lease more |
 
 `RandomizedRun::check_visibility` is weaker in the last two rows. All five seeds pass with it.
+
+## The sweep that followed
+
+Of about 1,200 seeds from 105, seven failed, before the later changes to shedding.
+
+| Seeds | Failure | Outcome |
+| --- | --- | --- |
+| 472 | Late frames in a drain to a new standby | [Fixed](bugs/drain-to-a-new-standby.md); the seed was not repeated |
+| 998, 1187 | Without a leader, one relay stays shed after the others have recovered. It divides the pool's utilization by its own kept share, and the next stream never fits. | Not repeated since |
+| 1032, 1244 | With `witness`, a worker outside the largest failure domain leaves | A known issue |
+| 702 | Six shed frames while relays are replaced | Not traced |
+| 1284 | Visible after 6.8 s, with a lease of 5.9 s | Not traced |

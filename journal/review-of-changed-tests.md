@@ -120,3 +120,6 @@ A model that wrote none of them read every hunk that removes a line from an exis
 | `QueuedRequestIsSentOnce`, `NameResolutionTest`, `WritesFullPackets…`, `TlsSessionTest`, `EmbeddingScheduleTest`, two of `ShardMoveTest` | Another set-up for the same outcome |
 | `test_alerts.py`; the audit in `test_backend_control.py` | One new metric needs webhooks. The second repeats its query for up to 10 s, with the same assertions. |
 | SRT may have `strangers`; a guest's revocation may get 404 | The product changed, and new tests cover both. |
+
+Another model has read the two exemptions of `--cells`. The first matches the manual's limit on a stream's last frames. The second turns the check of the events' order off for every creator in a run with moves, also for those
+who never move, so that order is unchecked with moves.

@@ -194,6 +194,8 @@ Each entry has the symptom, the cause, and the fix or what was tried. A later [d
 - [Two voters served nothing until the third member joined](store-with-two-voters-never-serves.md)
 - [A stranger inside the creator's ellipse was not held](stranger-in-ellipse-is-not-held.md)
 - [A stream's end was confirmed from the wrong store](stream-end-stored-during-alarm.md)
+- [A live stream expired as a partition healed](stream-expires-as-partition-heals.md)
+- [`subscribe --wait` exited on a stream that had ended during an outage](stream-located-before-its-end-is-reported.md)
 - [The token of a replaced stream located the creator's later streams](stream-token-locates-later-streams.md)
 - [`subscribe` ignored signals while its output blocked](subscribe-ignores-signals.md)
 - [A surge was admitted up to 35% above the limit](surge-over-admission.md)
