@@ -62,6 +62,12 @@ Stream IDs have the cell in bits 33 to 39, because `audit --stream`, paging and 
 - An import across cells failed with 503: the HTTP server's guard for abandoned requests replied a second time, which only a connection ignores.
 - `admin streams` waited 17 s for a paused cell, because it tried each controller after none had answered the search for the leader. It now takes 2 s.
 
+## Measurements
+
+[scale.md](../docs/results/scale.md#cells) has the figures. The real cells ran once, on a busy machine, with one core for each cell and a light load, so much of the CPU time may be
+a controller's fixed cost. The simulation first lasted 24 s. It was stopped unfinished for lack of CPU time, and shortened to 20 s before any full-size result was known; that halved its measured period.
+In the run of 20 s, each cell's busiest controller used 12.7 to 13.0 s of modelled CPU time, including the registration of the creators.
+
 ## Left to do
 
 - A client of 02fe6bb depends on the cell in its configuration, and its `backup` and `audit` silently cover only that cell.
