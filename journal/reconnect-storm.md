@@ -209,13 +209,29 @@ The blanks are on the worst hosts: the median one had 0 to 38 per million. The s
 
 [scale.md](../docs/results/scale.md#reconnect-storms) has five runs with 100 relays on 62 hosts. A sixth, of 8,000 grants a second without a fault, had a p99 of 1.3 s.
 
+### The final build on one machine
+
+It has the final limit, glibc's allocator and the cells. The machine was noisy: its threads waited 2.2 to 2.8 s a second for the host in the final build's runs, and 3.6, 4.9 and 0.03 s in those of the build before this pass. So the first row compares little.
+
+| | Final build | Before |
+| --- | --- | --- |
+| Grants a second, of 8,000 offered | 1,771 / 1,212 / 805 | 1,457 / 1,431 / 3,077 |
+| One core for each controller: of 4,000; of 12,000 | 3,286; 2,717 and 3,323; 2,681 | |
+| `force-black` in those four runs, median ms | 145; 153 and 226; 248 | |
+| Whole starts a second, of 2,000 | 923 | |
+| Grants a second, of 300, while controllers run a tenth of the time | 0 | 187 in the first pass |
+
+The goodput is 81 to 83%, against 93% with the adaptive limit and mimalloc on a quieter machine, and `force-black` was faster there, at 0.12 s. The generator lagged by 120 to 210 ms at 12,000. The last row is a regression or noise; I have not traced it.
+
 ## Left to do
 
+- **Progress of throttled controllers**: bisect the last row above. `AdmissionProgressesWhileEveryControllerRunsATenthOfTheTime` passes in the simulator.
+- Measure the goodput and `force-black` on a quiet machine, with limits of 512 and 2,000.
 - **8,000 a second with 200 relays** needs a leader's loop that is a third cheaper on such hosts. No single term is large. Moving the nodes' sockets and TLS to another thread would take about 30% off it.
 - With the leader killed at 8,000 a second, two controllers must take all handshakes and a backlog of 14,000, and the p99 is 6.3 s.
 - Face writes and `force-black` take two to three times as long while the leader's loop is full, because each of their steps waits for one of its iterations.
 - A start loads the face on six workers from each of its two relays. That, and 4 threads for 100 idle relays, are the cluster's largest costs on one machine.
-- While controllers run a tenth of the time, 1,000 offered grants a second yield only 14. Their idle work for 100 relays takes most of their time.
+- While controllers run a tenth of the time, 1,000 offered grants a second yield only 14. Their idle work for 100 relays probably takes most of their time.
 - A successor waits for the leases of restarted controllers, also when every relay is connected and has closed its predecessor. The leader could ask all lease holders instead, with `ReleaseConfirmation`. That needs the Spin model first, as does `is_opening_unknown`.
 - The Python client sends a request on every connection whose handshake completes, and ignores `is_authoritative`.
 - The erasure of a deleted creator's streams is lost if every controller restarts within its delay.
